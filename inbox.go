@@ -353,7 +353,7 @@ func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, erro
 	pages, checkedAt := streamPager{pager: pager{client: r.client}, ctx: ctx}, r.client.clock.Now()
 	defer pages.stop()
 	// The cursor fits every history, since it goes back together with the inbox.
-	from := ReadOptions{From: r.last + 1, Mark: epoch.FirstMark, Follow: true}
+	from := ReadOptions{From: r.last + 1, Mark: epoch.AnyMark, Follow: true}
 	for e, err := range readPages(r.partition(), from, func(request *pb.ReadRequest) (*pb.ReadResponse, error) {
 		if now := r.client.clock.Now(); r.block.Index() == 0 && now.Sub(checkedAt).Abs() >= inboxCheckGap {
 			if err := r.checkPartitions(ctx); err != nil {

@@ -367,3 +367,21 @@ These demanded that such repeats be confirmed, which was [the fault](uncompared-
 | `TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt` | It counts the uncompared events too |
 | The simulation's producers | They start as before. One that took another's id may be refused if it began after 1, or may stop among its repeats, and the next then resumes. A fresh id still may not fail |
 | The audit's producers | They start as before. After "cannot compare", the turn begins again at the inbox's latest event |
+
+## Tests that needed a cluster at version 5
+
+No program serves at version 5 any longer, so these changed with the code that they tested.
+
+| Test | Change |
+| --- | --- |
+| `TestTheLeaderBoundsUnappliedChangesAtVersion5`, `TestNewerServersKeepAnEarlierOneFromTakingAVouch`, `TestAVouchForAServerIsRefusedOnlyBesideANewerServer` | Deleted with their code |
+| `TestOnlyANodeThatReportsAnEarlierReleaseIsToldToUpgrade` | Its other half is `TestANodeThatMissedThePollStopsTheSearch` |
+| `TestATrimHeedsItsMarkBeforeTheUpgradeIsFinished` | It is `TestATrimTakesItsMarkBeforeTheUpgradeIsFinished`. A mark of another epoch is no longer refused where there has been no recovery, as at version 6 before |
+| `TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` | Its set now changes at version 6, so `--gone 0` has moved to `TestFormerNodesWithNoRecordMustBeNamedAsGone` |
+| `TestARepeatThatCannotBeComparedIsNotConfirmed`, `TestARepeatOfABatchFromBeforeVersion4EndsOnlyItsOwnLease` | They repeat only once the version is raised. Three repeats are therefore fenced, where they were answered with no claim |
+
+## Four tests that judged the machine
+
+[Unsteady tests](unsteady-tests.md) has the causes. `TestAStoppingWorkerHandsOnTheShardOfAStuckHandler` moved to virtual time, and still fails if the stuck lease is not released.
+`TestTrimmingAcrossHosts` is unchanged, but the lab now waits 30 s for a node's metrics. What the 3 s had demanded is in `TestServersGiveTheirMetricsSoonUnderLoadAndAfterARestart`, which allows 1 s of virtual time.
+Two tests of accepted losses list again after a change of leader.

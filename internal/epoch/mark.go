@@ -11,9 +11,6 @@ import (
 // AnyMark is given by a caller who knows that its number is of the present history.
 const AnyMark = "any"
 
-// FirstMark is that of the empty log. It does the same as AnyMark, which a server of 0.5.0 refuses.
-const FirstMark = "0000000000000000-0-00000000"
-
 // FormatMark writes a mark as readers and backups keep it: the epoch, the index and the lineage, with hyphens between.
 func FormatMark(m *pb.LogMark) string {
 	return fmt.Sprintf("%016x-%d-%08x", m.GetEpoch(), m.GetIndex(), m.GetLineage())

@@ -111,8 +111,8 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 	case at.Number > next:
 		return at, conflict("the inbox expects this producer's number %d, and not %d: send its events in order, with no gap", next, at.Number)
 	case at.Number < in.GetDoubted():
-		return at, conflict("the inbox has lost events, and cannot confirm that it has this producer's below number %d: go on from its number %d, "+
-			"and publish those that are lost under a new id", in.GetDoubted(), next)
+		return at, conflict("the inbox may have lost events, and cannot confirm that it has this producer's below number %d: go on from its number %d, "+
+			"and publish any that are lost under a new id", in.GetDoubted(), next)
 	}
 	stored := messages[:min(next-at.Number, uint64(len(messages)))]
 	another := func(number uint64) error {

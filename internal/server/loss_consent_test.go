@@ -37,10 +37,10 @@ func (c *historyCluster) term() (term uint64) {
 
 // acceptListed accepts the loss that findLoss has given, which must succeed unless the leader has changed since.
 // A new leader rightly knows of no listing, so it is asked for one, which must have no more than the last.
-func (c *historyCluster) acceptListed(gone ...uint64) error {
+func (c *historyCluster) acceptListed() error {
 	c.t.Helper()
 	for {
-		_, err := c.client.Admin().AcceptLoss(c.ctx, gone...)
+		_, err := c.client.Admin().AcceptLoss(c.ctx)
 		if err == nil || c.term() == c.listedIn {
 			return err
 		}

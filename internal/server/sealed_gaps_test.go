@@ -76,14 +76,14 @@ func newBucket(t *testing.T, dir string) archive.Bucket {
 }
 
 // acceptGaps accepts a loss that must trim nothing, and returns the number after each stream's gap.
-func (c *historyCluster) acceptGaps(gone ...uint64) map[string]driftproof.Seq {
+func (c *historyCluster) acceptGaps() map[string]driftproof.Seq {
 	c.t.Helper()
 	var loss driftproof.Loss
 	c.until("the loss is found", func() bool { loss = c.findLoss(); return loss.Streams > 0 })
 	if loss.TrimmedStreams > 0 {
 		c.t.Fatalf("it would trim %v", loss.Trimmed)
 	}
-	c.check(c.acceptListed(gone...))
+	c.check(c.acceptListed())
 	ends := map[string]driftproof.Seq{}
 	for _, m := range loss.Lost {
 		ends[m.Shard] = m.Before
