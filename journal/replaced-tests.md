@@ -374,7 +374,8 @@ No program serves at version 5 any longer, so these changed with the code that t
 
 | Test | Change |
 | --- | --- |
-| `TestTheLeaderBoundsUnappliedChangesAtVersion5`, `TestNewerServersKeepAnEarlierOneFromTakingAVouch`, `TestAVouchForAServerIsRefusedOnlyBesideANewerServer` | Deleted with their code |
+| `TestTheLeaderBoundsUnappliedChangesAtVersion5`, `TestNewerServersKeepAnEarlierOneFromTakingAVouch`, `TestAVouchForAServerIsRefusedOnlyBesideANewerServer`, `TestAPublishAfterAnUpgradeNamesItsEpoch` | Deleted with their code |
+| `TestAPublishNeedsAProducerOnceTheUpgradeIsFinished` | Its other half is `TestAPublishNeedsAProducer` |
 | `TestOnlyANodeThatReportsAnEarlierReleaseIsToldToUpgrade` | Its other half is `TestANodeThatMissedThePollStopsTheSearch` |
 | `TestATrimHeedsItsMarkBeforeTheUpgradeIsFinished` | It is `TestATrimTakesItsMarkBeforeTheUpgradeIsFinished`. A mark of another epoch is no longer refused where there has been no recovery, as at version 6 before |
 | `TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` | Its set now changes at version 6, so `--gone 0` has moved to `TestFormerNodesWithNoRecordMustBeNamedAsGone` |

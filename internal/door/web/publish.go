@@ -59,12 +59,11 @@ func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.Pub
 	return after.response(from.id), err
 }
 
-// checkUnnumbered refuses a publish with no producer unless its caller accepts repeats. Before version 6 an inbox has no epoch,
-// and a caller cannot say so, since the doors of the earlier release refuse that field.
+// checkUnnumbered refuses a publish with no producer unless its caller accepts repeats. An inbox that it cannot use is reported first.
 func (s publisher) checkUnnumbered(ctx context.Context, req *pb.PublishRequest) error {
 	if req.GetAtLeastOnce() {
 		return nil
-	} else if found, err := s.findInbox(ctx, req.GetInbox(), ""); err != nil || found.GetEpoch() == 0 {
+	} else if _, err := s.findInbox(ctx, req.GetInbox(), ""); err != nil {
 		return err
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a publish needs a `producer` and a `number`, so that it is safe to send again: "+
@@ -163,8 +162,7 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 	if err != nil {
 		return at, err
 	}
-	// Apply takes a publish with no epoch at any version, so only a look-up shows that the cluster has been upgraded.
-	if found.GetEpoch() == 0 || at.Epoch != 0 && at.Epoch != found.GetEpoch() || id.IsStopped(at.Epoch, found.GetEpoch()) {
+	if at.Epoch != 0 && at.Epoch != found.GetEpoch() || id.IsStopped(at.Epoch, found.GetEpoch()) {
 		found = nil
 	}
 	for pause := time.Duration(0); ; pause = max(2*pause, firstPublishPause) {

@@ -18,8 +18,7 @@ type forgetfulInbox struct {
 	forgotten uint64
 	// failover loses the next publish's answer. Its copy comes after the producer has been forgotten.
 	failover bool
-	// epoch is 0 before version 6.
-	epoch uint32
+	epoch    uint32
 }
 
 func (f *forgetfulInbox) Call(_ context.Context, _ *pb.Key, r *pb.Request) (*pb.Response, error) {
@@ -49,7 +48,7 @@ func (f *forgetfulInbox) Publish(_ context.Context, _ *pb.Key, item []byte) (wir
 }
 
 func TestOneCallWithNoProducerIsStoredOnce(t *testing.T) {
-	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}}
+	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}, epoch: 1}
 	door := publisher{in, clock.System{}, new(inboxCache)}
 	for i, step := range []struct {
 		name             string
@@ -72,17 +71,6 @@ func TestOneCallWithNoProducerIsStoredOnce(t *testing.T) {
 	}
 }
 
-func TestAPublishAfterAnUpgradeNamesItsEpoch(t *testing.T) {
-	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}}
-	door := publisher{in, clock.System{}, new(inboxCache)}
-	for in.epoch = range uint32(2) {
-		resp, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Producer: inbox.IssueID(1, uint64(in.epoch)), Number: 1, Events: [][]byte{nil}})
-		if mark, _ := inbox.ParseMark(resp.GetMark()); err != nil || mark.Epoch != in.epoch {
-			t.Fatalf("a publish in epoch %d returned the mark %q and %v", in.epoch, resp.GetMark(), err)
-		}
-	}
-}
-
 func TestADoorLendsItsEpochToNoNamedProducer(t *testing.T) {
 	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}, epoch: 7 | epoch.Strict}
 	door := publisher{in, clock.System{}, new(inboxCache)}
@@ -94,13 +82,10 @@ func TestADoorLendsItsEpochToNoNamedProducer(t *testing.T) {
 	}
 }
 
-func TestAPublishNeedsAProducerOnceTheUpgradeIsFinished(t *testing.T) {
-	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}}
+func TestAPublishNeedsAProducer(t *testing.T) {
+	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}, epoch: 1}
 	door := publisher{in, clock.System{}, new(inboxCache)}
-	for in.epoch = range uint32(2) {
-		_, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Events: [][]byte{nil}})
-		if refused := pb.CodeOf(err) == pb.Code_CODE_INVALID; refused != (in.epoch != 0) || in.events != 1 {
-			t.Fatalf("a publish in epoch %d returned %v, and %d events are stored", in.epoch, err, in.events)
-		}
+	if _, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Events: [][]byte{nil}}); pb.CodeOf(err) != pb.Code_CODE_INVALID || in.events != 0 {
+		t.Fatalf("the publish returned %v, and %d events are stored", err, in.events)
 	}
 }
