@@ -98,7 +98,7 @@ func defineFlags() {
 	option("lease", "the lease time", time.ParseDuration, func(c *stormsim.Config, d time.Duration) { c.Lease = d })
 	option("without-udp", "the share of workers whose datagrams are blocked", parseFloat, func(c *stormsim.Config, f float64) { c.WithoutUDP = f })
 	option("skew", "how uneven the traffic is: at 1, a hundredth of the shards has a tenth", parseFloat, func(c *stormsim.Config, f float64) { c.Skew = f })
-	option("fault", "one more fault, as in kill-gateway@5, pause-gateway@5+7s, kill-leader@5, pause-leader@5+2s or kill-workers@5", parseFault,
+	option("fault", "one more fault, as in kill-gateway@5, pause-gateway@5+7s, kill-leader@5, pause-leader@5+2s, kill-workers@5 or pause-workers@5+15s", parseFault,
 		func(c *stormsim.Config, f stormsim.Fault) {
 			c.Faults = append(c.Faults[:len(c.Faults):len(c.Faults)], f)
 		})

@@ -1,6 +1,10 @@
 package stormsim
 
-import "github.com/driftproof/driftproof/internal/net/wire"
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
 
 // These three interfaces are all that the workers, the checks and the reports know of the client. Below it lie conn and packet.
 
@@ -10,6 +14,8 @@ type client interface {
 	acquire(shard string)
 	// kill stops the client without a word, and closes its sockets.
 	kill()
+	// pause stops it for a time. What arrives meanwhile waits.
+	pause(time.Duration)
 }
 
 // A lease is one grant.

@@ -17,7 +17,7 @@ const (
 	offerEvery = 500 * time.Microsecond
 	// Each backlog is offered to its client again within retryEvery, and events beyond longestBacklog are shed.
 	retryEvery, longestBacklog = 100 * time.Millisecond, 64
-	// victims is how many workers a fault kills.
+	// victims is how many workers a fault strikes.
 	victims = 10
 )
 
@@ -35,7 +35,7 @@ type fleet struct {
 type worker struct {
 	*world
 	client client
-	dead   bool
+	struck bool // by a fault, so that its losses and waits do not count
 	grants []*grant
 }
 
@@ -43,7 +43,7 @@ type shard struct {
 	grants     []*grant // the latest last
 	backlog    int
 	since      time.Duration // when the first of the backlog fell due
-	orphanedAt time.Duration // when its worker died, until it has another
+	orphanedAt time.Duration // when its worker was struck, until it has another
 }
 
 func (w *world) makeEvents() {
@@ -114,14 +114,14 @@ func (w *world) sendBacklog(s *shard) {
 	}
 }
 
-// killWorkers has a neighbour of each victim wait for its shard.
-func (w *world) killWorkers() {
+// strikeWorkers has a neighbour of each victim wait for its shard.
+func (w *world) strikeWorkers(strike func(client)) {
 	for i := range victims {
 		place := (2*i + 1) * len(w.workers) / (2 * victims)
-		if place > 0 && !w.workers[place].dead && !w.workers[place-1].dead && len(w.workers[place].grants) > 0 {
+		if place > 0 && !w.workers[place].struck && !w.workers[place-1].struck && len(w.workers[place].grants) > 0 {
 			victim := w.workers[place]
-			victim.dead, w.shards[place].orphanedAt, w.shards[place].backlog = true, w.now, 0
-			victim.client.kill()
+			victim.struck, w.shards[place].orphanedAt, w.shards[place].backlog = true, w.now, 0
+			strike(victim.client)
 			w.workers[place-1].client.acquire(strconv.Itoa(place))
 		}
 	}
@@ -137,7 +137,7 @@ func (k *worker) granted(name string, id wire.ShardID, token wire.Token, l lease
 			k.report.UpAfter = k.now - k.began
 		}
 	}
-	if s.orphanedAt != 0 {
+	if s.orphanedAt != 0 && !k.struck {
 		k.report.Takeovers, s.orphanedAt = append(k.report.Takeovers, k.now-s.orphanedAt), 0
 	}
 	s.grants, k.grants = append(s.grants, g), append(k.grants, g)
@@ -145,8 +145,19 @@ func (k *worker) granted(name string, id wire.ShardID, token wire.Token, l lease
 	return g
 }
 
-func (k *worker) lost(*grant) { k.add(LostLeases, 1) }
-func (k *worker) suspended()  { k.add(Suspensions, 1) }
+func (k *worker) lost(*grant) {
+	if k.struck {
+		k.report.Fenced++
+	} else {
+		k.add(LostLeases, 1)
+	}
+}
+
+func (k *worker) suspended() {
+	if !k.struck {
+		k.add(Suspensions, 1)
+	}
+}
 
 func (k *worker) resumed() {
 	for _, g := range k.grants {
@@ -157,7 +168,7 @@ func (k *worker) resumed() {
 func (k *worker) answered(g *grant, tag uint64, seq wire.Seq, stored bool) {
 	if b, ok := k.checkAnswer(g, tag, seq, stored); ok && stored {
 		k.add(Confirmed, b.events)
-		for range b.events {
+		for i := 0; i < b.events && !k.struck; i++ {
 			k.second.Waits.Add(k.now - b.dueAt)
 		}
 	}
@@ -175,7 +186,7 @@ func (w *world) noteUnfinished() {
 	}
 	for _, g := range w.grants {
 		for _, b := range g.pending.all() {
-			if !g.worker.dead {
+			if !g.worker.struck {
 				r.Unanswered, r.LongestUnanswered = r.Unanswered+b.events*w.config.Scale, max(r.LongestUnanswered, w.now-b.dueAt)
 			}
 		}

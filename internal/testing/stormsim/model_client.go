@@ -27,9 +27,9 @@ type goClient struct {
 	session *holder.Session
 	shards  []string
 
-	advancedAt, wakeAt time.Duration
-	to                 *conn // for the staged frames
-	staged             []frame
+	advancedAt, wakeAt, pausedTo time.Duration
+	to                           *conn // for the staged frames
+	staged                       []frame
 
 	dialer
 	sender
@@ -60,6 +60,9 @@ func (c *goClient) openSession() {
 // do stands for the driver's Lock and Unlock.
 func (c *goClient) do(input func()) {
 	if c.dead {
+		return
+	} else if c.now < c.pausedTo {
+		c.at(c.pausedTo, func() { c.do(input) })
 		return
 	}
 	c.advancedAt = c.now
@@ -106,6 +109,8 @@ func (c *goClient) kill() {
 	}
 }
 
+func (c *goClient) pause(d time.Duration) { c.pausedTo = c.now + d }
+
 type goLease struct {
 	holder.Lease
 	client *goClient
@@ -113,7 +118,9 @@ type goLease struct {
 }
 
 func (l *goLease) append(tag uint64, events [][]byte) (taken bool) {
-	l.client.do(func() { taken = l.Append(tag, nil, events) == nil })
+	if c := l.client; c.now >= c.pausedTo {
+		c.do(func() { taken = l.Append(tag, nil, events) == nil })
+	}
 	return taken
 }
 

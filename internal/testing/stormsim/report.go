@@ -30,8 +30,8 @@ const (
 	Moves                      // changes of a client's active connection
 	Dropped                    // by a door's full queues
 	Started                    // workers that have got their first lease
-	Suspensions                // of sessions
-	LostLeases                 // of workers that are alive
+	Suspensions                // of healthy workers' sessions
+	LostLeases                 // of healthy workers
 	Elections                  // and handovers
 	ServerCPU                  // in nanoseconds, with their own doors
 	GatewayCPU
@@ -57,9 +57,10 @@ type Report struct {
 	BySecond []*Span
 	// UpAfter is when the last worker got its first lease. It is 0 if one never did, and negative if that was before the first step.
 	UpAfter time.Duration
-	// Takeovers has the time from each killed worker's death until another held its shard, and Orphans counts those that none did.
-	Takeovers []time.Duration
-	Orphans   int
+	// Takeovers has the time from each worker's death or pause until another held its shard, and Orphans counts those that none did.
+	// Fenced counts the paused workers that have learned of their loss.
+	Takeovers       []time.Duration
+	Orphans, Fenced int
 	// These are about the events that still waited at the end.
 	Unanswered        int
 	LongestUnanswered time.Duration

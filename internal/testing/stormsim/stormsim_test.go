@@ -120,6 +120,18 @@ func TestFaultsUnderCapacityCostNoLeaseAndNoEvent(t *testing.T) {
 	}
 }
 
+func TestPausedWorkersAndLeadersBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	r := run(t, Config{Seed: 1, Gateways: 2, Cores: 2, Lease: 2 * time.Second,
+		Steps:  []Step{{Seconds: 8, Workers: 40, Rate: 8000}, {Seconds: 1}},
+		Faults: []Fault{{1, PauseLeader, 2 * time.Second}, {1, PauseGateway, 5 * time.Second}, {2, PauseWorkers, 5 * time.Second}, {5, KillLeader, 0}}})
+	var m misses
+	m.unless(len(r.Takeovers) == victims && r.Fenced == victims, "%d shards were taken over, and %d workers know it", len(r.Takeovers), r.Fenced)
+	m.unless(r.Unanswered == 0, "%d events are unanswered", r.Unanswered)
+	m.unless(r.All().Counts[Appends] > r.All().Counts[Offered]/2 && r.All().Counts[Elections] >= 2, "the run is too calm to show much")
+	m.fail(t)
+}
+
 func TestEveryStormCanBeRun(t *testing.T) {
 	for _, s := range Storms {
 		config := s.Config(s.Workers, s.Rate)

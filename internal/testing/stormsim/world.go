@@ -69,8 +69,9 @@ const (
 	PauseGateway FaultKind = "pause-gateway"
 	KillLeader   FaultKind = "kill-leader"
 	PauseLeader  FaultKind = "pause-leader"
-	// KillWorkers kills ten, and has others wait for their shards.
-	KillWorkers FaultKind = "kill-workers"
+	// These strike ten workers, and have others wait for their shards. A pause should outlast the lease.
+	KillWorkers  FaultKind = "kill-workers"
+	PauseWorkers FaultKind = "pause-workers"
 )
 
 const (
@@ -148,8 +149,11 @@ func (c *Config) check() error {
 		return fmt.Errorf("a run needs steps of at least a second, with no negative rate, and at least %d workers", 2*victims*c.Scale)
 	}
 	for _, f := range c.Faults {
+		if f.Second < 0 || f.For < 0 {
+			return fmt.Errorf("%s has a negative time", f.Kind)
+		}
 		switch f.Kind {
-		case KillLeader, PauseLeader, KillWorkers:
+		case KillLeader, PauseLeader, KillWorkers, PauseWorkers:
 		case KillGateway, PauseGateway:
 			if c.Gateways == 0 {
 				return fmt.Errorf("%s needs a gateway", f.Kind)
@@ -258,7 +262,9 @@ func (w *world) strike(f Fault) {
 	}
 	switch {
 	case f.Kind == KillWorkers:
-		w.killWorkers()
+		w.strikeWorkers(client.kill)
+	case f.Kind == PauseWorkers:
+		w.strikeWorkers(func(c client) { c.pause(f.For) })
 	case target == nil || target.dead:
 	case f.Kind == KillGateway, f.Kind == KillLeader:
 		target.kill()
