@@ -28,6 +28,11 @@ No dial of UDP fails, so turns alone would send every other socket to a dead add
 A socket for renewals lived for as long as it was used, answered or not. It is now replaced after a second of silence, which also gives it a new port, and so another door behind a balancer.
 We first meant to replace it after each round of tries. But a client's sessions count their tries apart, so one session's late try would have replaced a socket that works.
 
+A new Go client also failed after 10 s if a name's first address hung, and so did each restart of its program. It now races the name's other addresses.
+
+**One stall remains.** Once its door is silent, the Go client asks only other doors for a path for appends, so with one address it asks none. A first draft of the rule met this, since its path had been closed for want of use.
+Asking the same address again was not enough. We suppose that a path there counts as the door's own, so that what waits on the connection is not sent again. That is left for the rebuilding of failover, and is a known issue.
+
 ## One address may be many doors
 
 The cluster lists each address once, so a client cannot see that gateways share one.

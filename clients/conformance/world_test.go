@@ -127,6 +127,8 @@ var rules = []struct {
 	{"AHungHandshakeForEventsIsOutrun", driftprooftest.Options{Servers: 1, Secure: true}, aHungHandshakeForEventsIsOutrun},
 	{"ABalancerThatAlternatesWithAHungDoorCostsNoLease", driftprooftest.Options{Servers: 1, Secure: true}, aBalancerThatAlternatesWithAHungDoorCostsNoLease},
 	{"AReplacedClusterIsNoticedWithOneAddressGone", driftprooftest.Options{}, aReplacedClusterIsNoticedWithOneAddressGone},
+	{"EveryAddressGetsItsTurnAndMayBeManyDoors", single, everyAddressGetsItsTurnAndMayBeManyDoors},
+	{"EachConnectionIsJudgedByItsOwnProgress", single, eachConnectionIsJudgedByItsOwnProgress},
 	{"ASlowDoorIsLeft", single, aSlowDoorIsLeft},
 	{"ASlowLinkCarriesEverythingOnce", single, aSlowLinkCarriesEverythingOnce},
 	{"LateAnswersCreateNoWork", driftprooftest.Options{}, lateAnswersCreateNoWork},
@@ -166,6 +168,15 @@ type world struct {
 	program []string
 	cluster *driftprooftest.Cluster
 	client  *driftproof.Client
+}
+
+// part checks one part of a rule, under a name of its own.
+func (w *world) part(name string, check func(*world)) {
+	w.Run(name, func(t *testing.T) {
+		within := *w
+		within.T = t
+		check(&within)
+	})
 }
 
 func (w *world) must(err error) {

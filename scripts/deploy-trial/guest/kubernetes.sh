@@ -53,8 +53,10 @@ STATEFULSET=driftproof-set1 timeout 900 deploy/kubernetes/roll.sh
 kept_all
 
 say gateways
-driftproof enroll /root/kubernetes --gateway "$(seq -s, -f 'driftproof-gateway-%g.driftproof-gateway.default.svc' 3)" >/dev/null
-for n in 1 2 3; do kubectl create secret generic driftproof-gateway-$n --from-file /root/kubernetes/gateway-$n; done
+for n in 1 2 3; do
+	driftproof enroll /root/kubernetes --gateway driftproof-gateway-$n.driftproof-gateway.default.svc >/dev/null
+	kubectl create secret generic driftproof-gateway-$n --from-file /root/kubernetes/gateway-$n
+done
 kubectl apply -f deploy/kubernetes/gateways.yaml
 kubectl wait statefulset driftproof-gateway --for 'jsonpath={.status.readyReplicas}=3' --timeout 5m
 same "$(driftproof status --json | jq '.gateways | length')" 3

@@ -1,0 +1,3 @@
+package conformance
+
+func aConnectThatHangsIsOutrun(w *world) { w.Skip("only Linux lets a test drop packets") }
