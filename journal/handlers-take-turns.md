@@ -9,7 +9,7 @@ handlers, a round of that queue takes the number of shards times the cost of an 
 | Client | The queue |
 | --- | --- |
 | TypeScript, Python | The event loop. All handlers that had given way, or whose appends one reply had answered, or whose shards one update had granted, ran in one turn |
-| Go | The scheduler's, which has no priorities. A goroutine that a timer or a socket wakes waits behind all that are ready. 1,024 events of 2 ms on a quarter of a core make a round of 8 s, so four steps are 30 s |
+| Go | The scheduler's, which has no priorities. A goroutine that a timer or a socket wakes waits behind all that are ready. 1,024 events of 2 ms on a quarter of a core make a round of 8 s, and a few such steps in a row would explain the 30 s |
 | Java | The kernel's. The loop gets an even share of a processor, which is a thousandth |
 
 Go and Java kept their leases in that first trial, and so did Python, so we first took them to be sound. With a lease of 3 s, one core and 256 shards whose events take 15 ms,
@@ -43,6 +43,7 @@ Microseconds of the worker's CPU for an event, before and after, as the range of
 | TypeScript | 1.7–2.0, 1.7–2.3 | 3.6–4.2, 2.6–3.1 | 33–34, 42–45 |
 
 The last column is up to 30% dearer. The likely cause is that the sender now runs between the handlers, and so makes more and smaller requests. In the first trial TypeScript now stores 8,682 events and Python 7,558, of the 9,375 that the CPU allows.
+In one run of that trial each on a busy machine, Go went from 1,475 events and a longest pause of 11.8 s to 11,169 and 2.7 s. The pause of 30 s itself was not seen again.
 
 ## What is left
 
