@@ -27,6 +27,7 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 	for _, n := range v.Servers {
 		n.Kill()
 	}
+	v.check(os.CopyFS(filepath.Join(saved, "records"), os.DirFS(v.RecordDir())))
 	for _, n := range v.Servers {
 		v.check(os.CopyFS(filepath.Join(saved, n.Name), os.DirFS(n.Dir)))
 		v.launch(n)
@@ -38,7 +39,8 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 		n.Kill()
 	}
 	v.check(os.RemoveAll(v.RecordDir()))
-	for _, n := range v.Servers { // with no witness and no record, this cannot be told from a reboot
+	v.check(os.CopyFS(v.RecordDir(), os.DirFS(filepath.Join(saved, "records"))))
+	for _, n := range v.Servers { // with no witness and an old record, this cannot be told from a reboot
 		v.check(os.RemoveAll(n.Dir))
 		v.check(os.RemoveAll(n.WitnessDir))
 		v.check(os.CopyFS(n.Dir, os.DirFS(filepath.Join(saved, n.Name))))
