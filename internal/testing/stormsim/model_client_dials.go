@@ -22,7 +22,10 @@ var (
 )
 
 type dialer struct {
-	warm    bool
+	// These are for the first connection. crowded says that a door has dropped a handshake.
+	warm, crowded bool
+	startedAt     time.Duration
+
 	finder  *dial.Finder
 	doors   driver.Doors
 	sockets []socket

@@ -16,7 +16,7 @@ const (
 	firstGap, askGap         = 200 * time.Millisecond, 500 * time.Millisecond
 	mostAnswers              = 3
 	silentAfter, longestAsk  = 5 * time.Second, 20 * time.Second
-	firstPause, longestPause = 200 * time.Millisecond, 4 * time.Second
+	leastPause, longestPause = 100 * time.Millisecond, time.Minute
 	// A worker whose client has given up makes another after this long.
 	startAgainAfter = 150 * time.Millisecond
 )
@@ -24,26 +24,25 @@ const (
 // beginDialing gives a warm client the gateways, and any other the servers.
 func (c *goClient) beginDialing() {
 	given := c.serverAddrs
+	c.startedAt, c.crowded = c.now, false
 	if c.warm && len(c.gatewayAddrs) > 0 {
 		given = c.gatewayAddrs
 	}
 	// With a Dialer of its own, a Finder looks up no names.
 	c.finder = dial.NewFinder(dial.Config{Addrs: given, Clock: &c.loop, Rand: c.random,
 		Access: dial.Access{Dialer: func(context.Context, string) (net.Conn, error) { return nil, errAbsent }}})
-	connect := func() { c.race(0, c.moveToBest) }
+	connect := func() { c.race(c.moveToBest) }
 	if c.warm {
 		connect()
 		return
 	}
-	q := &asking{goClient: c, addrs: slices.Clone(given), enough: min(len(given)/2+1, mostAnswers), began: c.now, limit: silentAfter, done: connect}
+	q := &asking{goClient: c, addrs: slices.Clone(given), enough: min(len(given)/2+1, mostAnswers), limit: silentAfter, done: connect}
 	c.random.Shuffle(len(given), func(i, j int) { q.addrs[i], q.addrs[j] = q.addrs[j], q.addrs[i] })
 	q.round()
 }
 
-// afterPause calls next with the length of a pause that follows the last.
-func (c *goClient) afterPause(last time.Duration, next func(time.Duration)) {
-	pause := min(max(2*last, firstPause), longestPause)
-	c.after(pause/2+time.Duration(c.random.Int64N(int64(pause/2))), func() { next(pause) })
+func (c *goClient) afterPause(next func()) {
+	c.after(leastPause+time.Duration(c.random.Int64N(int64(min(max(c.now-c.startedAt, leastPause), longestPause)))), next)
 }
 
 func (c *goClient) ranked() []string {
@@ -57,10 +56,10 @@ func (c *goClient) moveToBest(conn *dial.Conn) {
 		return
 	}
 	c.HangUp(conn)
-	c.race(0, c.start)
+	c.race(c.start)
 }
 
-func (c *goClient) race(paused time.Duration, won func(*dial.Conn)) {
+func (c *goClient) race(won func(*dial.Conn)) {
 	addrs, started, failed, crowded, backoff := c.ranked(), 0, 0, false, firstGap
 	due := &timer{plan: c.after}
 	connected := func() bool {
@@ -76,7 +75,7 @@ func (c *goClient) race(paused time.Duration, won func(*dial.Conn)) {
 		started++
 		due.Reset(firstGap)
 		c.open(addrs[started-1], forUse, dialTimeout, connected, func(conn *dial.Conn, err error) {
-			switch crowded = crowded || errors.Is(err, errCrowded); {
+			switch crowded = crowded || errors.Is(err, errCrowded) || c.crowded && errors.Is(err, errSilent); {
 			case conn != nil:
 				started = len(addrs)
 				c.CancelDials()
@@ -89,7 +88,8 @@ func (c *goClient) race(paused time.Duration, won func(*dial.Conn)) {
 				failed++
 				due.fire()
 			case crowded:
-				c.afterPause(paused, func(pause time.Duration) { c.race(pause, won) })
+				c.crowded = true
+				c.afterPause(func() { c.race(won) })
 			default:
 				c.after(startAgainAfter, c.beginDialing)
 			}
@@ -101,10 +101,10 @@ func (c *goClient) race(paused time.Duration, won func(*dial.Conn)) {
 // asking is the question of which certificates are revoked.
 type asking struct {
 	*goClient
-	addrs                []string // that have not answered
-	enough, answered     int
-	began, limit, paused time.Duration
-	done                 func()
+	addrs            []string // that have not answered
+	enough, answered int
+	limit            time.Duration
+	done             func()
 }
 
 func (q *asking) round() {
@@ -148,17 +148,15 @@ func (q *asking) round() {
 
 // judge follows a round.
 func (q *asking) judge(failures []error) {
-	crowded, lasted := slices.Contains(failures, errCrowded), q.now-q.began
+	crowded, lasted := slices.Contains(failures, errCrowded), q.now-q.startedAt
 	silent := len(slices.DeleteFunc(failures, func(err error) bool { return !errors.Is(err, errSilent) }))
-	switch {
+	switch q.crowded = q.crowded || crowded; {
 	case q.answered >= q.enough, !crowded && q.answered > 0 && (silent == 0 || lasted >= silentAfter && 2*silent <= q.answered+len(q.addrs)):
 		q.done()
-	case !crowded && (lasted >= dialTimeout || q.answered+silent == 0):
+	case !crowded && q.answered+silent == 0, !q.crowded && lasted >= longestAsk:
 		q.after(startAgainAfter, q.beginDialing)
 	default:
-		q.afterPause(q.paused, func(pause time.Duration) {
-			q.paused, q.limit = pause, min(2*q.limit, longestAsk)
-			q.round()
-		})
+		q.limit = min(2*q.limit, longestAsk)
+		q.afterPause(q.round)
 	}
 }

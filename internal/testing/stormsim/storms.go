@@ -46,7 +46,7 @@ var Storms = []Storm{
 		c.WithoutUDP, c.Faults = 1, []Fault{{Second: 5, Kind: KillGateway}}
 	}},
 	{"cold-start", "the whole fleet starts at once, on three cores", 11_200, 0, func(c *Config, _, _ int) {
-		c.Cold, c.Cores, c.Steps[0].Seconds = true, 3, 60
+		c.Cold, c.Cores, c.Steps[0].Seconds = true, 3, 180
 		c.StopIf = func(r *Report) bool { return r.UpAfter > 0 }
 	}},
 	{"takeover", "ten workers are killed while the rate is three times what the nodes carry", 4000, 750_000, with(Fault{Second: 3, Kind: KillWorkers})},
