@@ -39,11 +39,11 @@ in that last one, where the caches are cold, as in a large batch. The simulation
 | A write of the log, a switch of process | | 250 and 50, fitted |
 | A sync, and a burst of the collector, on average | | 8 ms and 25 ms, fitted |
 
-The fit had four trials, which looked at the calm waits, at the two cliffs in the first table below, and at a gateway's death. So those are no predictions. The silent gateway, the cold start and
+The fit had about six trials, which looked at the calm waits, at the two cliffs in the first table below, and at a gateway's death. So those are no predictions. The silent gateway, the cold start and
 the ranking of the rules were not fitted. One cost was changed after a look at the jump in rate: a TLS record went from 4 µs to 1, and the socket calls took the difference.
 
-**We first guessed that mean costs decide where the cliff is.** With those alone, 24,000 workers were calm, with a p99 of 29 ms. The cliff is set by the tail: one wait of over 150 ms makes every
-renewal under way start probes. Slow syncs and the collector's bursts give that tail.
+**Our first costs were those of large batches, with a quick disk and no collector.** With them 24,000 workers were calm, which is twice the real cliff. Cold caches explain most of that. The tail
+explains the rest, since one wait of over 150 ms makes every renewal under way start probes: without slow syncs and the collector's bursts, 18,000 workers are calm again, and 21,000 are not.
 
 ## Beside real runs
 
@@ -122,7 +122,7 @@ Each row changes one thing in the client of 0.6.0, in a scratch copy. A gateway 
 | The prototype's three rules | 100% | 100% |
 | The gateways get a second core, and leave the first to the servers | 99% | 97 to 99% |
 
-1. **Dials make the collapse after a fault, and renewals make the one without.** No cheaper handshake or probe cures the second. Copies of renewals are its largest single part that we tried, since they alone reach every server.
+1. **Dials make the collapse after a fault, and renewals make the one without.** No cheaper handshake or probe cures the second. Copies of renewals are its largest single part that we tried, probably since they reach every server.
 2. **Changes in the door alone gain little.** The clients must send less.
 3. **A jump in rate is a third loop, which the prototype does not cure.** A client begins with the whole credit and a flight of 64 KiB, so 4,000 of them can put five seconds of work into the doors'
    sockets before the first answer. Probes and renewals wait behind that, and every move sends it again. The table has 750,000 events/s, which is three times capacity, over 20 s and at a scale of 8.
@@ -148,8 +148,8 @@ So the rebuild should first take renewals off the connection and stop dialling i
 
 ## In CI
 
-A run at full size takes about a third of a second for each simulated one with 10,000 workers, and nearly all of that is the real cores' cache misses. So `Scale` lets one worker stand for several: its packets
-cost that many times more, and queues and the door's count of clients follow. At scales of 4 and 8 the cliffs stay where they were, and a gateway's death is somewhat harsher. Confirm a result that matters with `-scale 1`.
+A run at full size takes about a third of a second for each simulated one with 10,000 workers, and its profile is flat. So `Scale` lets one worker stand for several: its packets
+cost that many times more, and queues and the door's count of clients follow. At scales of 4 and 8 the cliffs stay about where they were, and a gateway's death is somewhat harsher. Confirm a result that matters with `-scale 1`.
 
 The tests take 22 s of one core. Seven are expected failures whose assertions are the targets, and most stop as soon as they have missed. With the prototype and a credit of 4 KiB, two of the seven meet theirs. All tests gave the same
 verdicts with 13 seeds.
