@@ -77,7 +77,7 @@ func TestAGatewayThatHasSeenMoreHaltsTheCluster(t *testing.T) {
 	lease, err := client.Acquire(deadline(t), "s")
 	check(t, err)
 	server.Kill()
-	copies := map[string]string{server.Dir: t.TempDir(), server.WitnessDir: t.TempDir()}
+	copies := map[string]string{server.Dir: t.TempDir(), server.WitnessDir: t.TempDir(), c.RecordDir(): t.TempDir()}
 	for folder, old := range copies {
 		check(t, os.CopyFS(old, os.DirFS(folder)))
 	}
@@ -87,7 +87,6 @@ func TestAGatewayThatHasSeenMoreHaltsTheCluster(t *testing.T) {
 	for folder, old := range copies {
 		check(t, errors.Join(err, os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(old))))
 	}
-	server.Env = []string{"DRIFTPROOF_RECORD_DIR=" + t.TempDir()}
 	check(t, server.Start(deadline(t)))
 	admin := c.clientAt(server).Admin()
 	eventually(t, func() error {

@@ -174,6 +174,11 @@ func TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant(t *testing.T) {
 	goBack(c.Servers...)
 	c.vouch("--longest-lease", "0s")
 	c.healthy()
+	paths, _ := filepath.Glob(filepath.Join(c.RecordDir(), "*", "acknowledged"))
+	copies := map[string]string{}
+	for _, path := range paths {
+		copies[path] = readFile(t, path)
+	}
 	toFirst := c.image()
 	goBack(c.Servers...)
 	c.vouch("--longest-lease", "0s")
@@ -186,9 +191,8 @@ func TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant(t *testing.T) {
 		n.Kill()
 		check(t, os.RemoveAll(n.WitnessDir))
 	}
-	copies, _ := filepath.Glob(filepath.Join(c.RecordDir(), "*", "acknowledged"))
-	for _, path := range copies { // which leaves only the token floor, as in a record of release 0.5.0
-		check(t, os.Remove(path))
+	for path, old := range copies { // so that only the records' token floor knows better
+		check(t, os.WriteFile(path, []byte(old), 0o600))
 	}
 	go func() {
 		defer close(acquired)
