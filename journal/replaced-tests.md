@@ -386,3 +386,20 @@ No program serves at version 5 any longer, so these changed with the code that t
 [Unsteady tests](unsteady-tests.md) has the causes. `TestAStoppingWorkerHandsOnTheShardOfAStuckHandler` moved to virtual time, and still fails if the stuck lease is not released.
 `TestTrimmingAcrossHosts` is unchanged, but the lab now waits 30 s for a node's metrics. What the 3 s had demanded is in `TestServersGiveTheirMetricsSoonUnderLoadAndAfterARestart`, which allows 1 s of virtual time.
 Two tests of accepted losses list again after a change of leader.
+
+`TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant` deleted the records' copies of the witness, so that only their token floor knew better. A missing copy now stops the servers sooner, so the test puts earlier copies back.
+`TestNoBackupHidesEventsThatALostTrimFreed` and `TestAGatewayThatHasSeenMoreHaltsTheCluster` likewise put the records back, where they took them away.
+
+## The defaults of a recovery
+
+These are stricter, and found no fault in the product.
+
+| Check | Now | With the product's refusal taken out |
+| --- | --- | --- |
+| The operators of the simulation and the audit | In half the seeds they give no longest lease, and `reopen` when the status asks. They trim with no mark, and then with that of a read. The audit demands the wait of an hour | |
+| A trim with no mark after a recovery or a restore | Must be refused | 4 of 4 runs failed |
+| A read with no mark past a guessed or an earlier fork | Must be refused, where it was given the mark `any` at once | Seeds 8 and 53 failed |
+| A named producer's conflict | Is excused only if an epoch was begun after it was opened. A third producer, which is idle through the storm, must get it. The inbox remembers one more producer for that one | 1 of 13 runs failed |
+
+Seeds 51 and 119 then failed on a producer with an issued id, whose events "were not compared". The simulation excused that only for the later of two processes that share an id. It now does so for the first too,
+once another has taken that id and so can overtake it. An id that only one process has had is still not excused.

@@ -29,8 +29,7 @@ func (o operator) trimMost() {
 func (o operator) trimBelow(shard string, before seq) {
 	o.w.ledger.with(shard, func(s *stream) { s.asked, s.trimmed = max(s.asked, before), max(s.trimmed, before) })
 	if o.try(fmt.Sprintf("trim %s below %d", shard, before), func(ctx context.Context) error {
-		_, err := o.c.Admin().TrimWithMark(ctx, shard, before, "any")
-		return err
+		return o.w.trim(ctx, o.c, shard, before)
 	}, driftproof.ErrNotFound) {
 		o.w.ledger.with(shard, func(s *stream) { s.gone = max(s.gone, before) })
 	}

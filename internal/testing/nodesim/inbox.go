@@ -6,21 +6,18 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
 )
 
 // The inbox remembers so few producers that it forgets some all the time.
-const inboxName, inboxProducers = "inbox", 5
+const inboxName, inboxProducers = "inbox", 6
 
 var inboxShards = []string{"inbox/0", "inbox/1", "inbox/2"}
 
 // published is all that producers were told, and where readers have found their events.
 type published struct {
-	recovered atomic.Bool // a leader has begun an epoch, which stops the producers that have names
-
 	mu        sync.Mutex
 	confirmed map[string]uint64 // one past each producer's last
 	places    map[string]place  // by payload; the token stands for the partition
@@ -41,23 +38,26 @@ func (w *world) produce(name string) {
 	ctx, d := context.Background(), newDice(w.seed, name)
 	p, c := w.newClient(name)
 	ids := []string{name}
-	var mustResume sync.Map
+	var mustResume, shared sync.Map
+	isShared := func(id string) bool { _, is := shared.Load(id); return is }
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for p.rest(w.loaded, d.upTo(500*time.Millisecond)) {
 		id := pick(d, "", name, ids[max(len(ids)-1-d.IntN(4), 0)])
+		shared.Store(id, true)
 		var producer *driftproof.Producer
 		var options driftproof.ProducerOptions
+		earlier := w.recoveries.count()
 		mayStop := func(err error) bool {
-			// Only a process that takes another's id meets repeats that it cannot compare, or stops among them. The next then resumes.
-			if id != "" && producer != nil && errors.Is(err, driftproof.ErrConflict) &&
+			// Only a process that shares its id with another meets repeats that it cannot compare, or stops among them. The next then resumes.
+			if producer != nil && isShared(producer.ID()) && errors.Is(err, driftproof.ErrConflict) &&
 				(options.First > 1 && strings.Contains(err.Error(), "cannot compare") || strings.Contains(err.Error(), "were not compared") && producer.Uncompared() > 0) {
-				mustResume.Store(id, true)
+				mustResume.Store(producer.ID(), true)
 				return true
 			} else if id != name {
 				return errors.Is(err, driftproof.ErrForgotten)
 			}
-			return errors.Is(err, driftproof.ErrConflict) && strings.Contains(err.Error(), "has been recovered") && w.inbox.recovered.Load()
+			return w.stoppedByRecovery(err, earlier)
 		}
 		w.inbox.mu.Lock()
 		first := max(w.inbox.confirmed[id], 1)

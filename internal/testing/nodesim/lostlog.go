@@ -7,7 +7,6 @@ import (
 	"io"
 	"path"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,14 +75,12 @@ func (w *world) acceptUnconfirmed(d dice) {
 	defer c.Close()
 	for w.sleep(5 * time.Second); ; w.sleep(time.Second) {
 		status, _ := w.cluster.askStatus(ctx, c)
-		if status.Health == driftproof.Healthy {
+		if w.reopenIfAsked(c, status, w.setup.Lease); status.Health == driftproof.Healthy {
 			return
 		} else if w.lacksOverwritten(status) {
 			break
 		} else if asksForVouches.MatchString(strings.Join(status.Reasons, "\n")) {
-			options := keepAll
-			options.LongestLease = &w.setup.Lease // the clients that had longer ones have ended
-			w.vouchForAll(c, options)
+			w.vouchForAll(c, w.vouchFor(w.setup.Lease)) // the clients that had longer ones have ended
 		}
 	}
 	var loss driftproof.Loss
@@ -114,8 +111,7 @@ func (w *world) acceptUnconfirmed(d dice) {
 			w.failf("promise 1: %s has a gap at number %d, and number %d was confirmed before the logs were copied", m.Shard, next, confirmed-1)
 		}
 		w.ledger.with(m.Shard, func(s *stream) { s.asked = max(s.asked, m.Before) })
-		_, err = c.Admin().TrimWithMark(ctx, m.Shard, m.Before, "any")
-		w.must(err, "trimming a gap away")
+		w.must(w.trim(ctx, c, m.Shard, m.Before), "trimming a gap away")
 	}
 }
 
@@ -131,7 +127,7 @@ func (w *world) vouchForAll(c *driftproof.Client, options driftproof.VouchOption
 // the operator vouches. It must then go on from the old log, and never serve an event of the history that it gave up.
 func (w *world) loseLogs(d dice) {
 	w.notef("the servers' logs go back")
-	forkedBefore := w.inbox.recovered.Load()
+	forkedBefore := w.recoveries.count() > 0
 	w.locked(func() {
 		w.historyChanged = true
 		for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
@@ -146,7 +142,7 @@ func (w *world) loseLogs(d dice) {
 	})
 	w.within("the cluster to go on from its old log", func() { w.acceptUnconfirmed(d) })
 	w.within("the cluster to serve what its old log has", func() {
-		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore || w.forkIsGuess())
+		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore)
 	})
 	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
 	w.checkGoesOn(d)
@@ -154,12 +150,8 @@ func (w *world) loseLogs(d dice) {
 }
 
 // forkIsGuess reports whether a halt could not tell where the histories had parted. The start of the halted epoch then counts as the fork.
-func (w *world) forkIsGuess() (guessed bool) {
-	w.locked(func() {
-		guessed = slices.ContainsFunc(w.cluster.servers(), func(n *node) bool {
-			return n.process.server != nil && slices.ContainsFunc(n.process.server.Epochs(), (*pb.Epoch).GetForkIsGuess)
-		})
-	})
+func (w *world) forkIsGuess() bool {
+	guessed := w.hasApplied((*pb.Epoch).GetForkIsGuess)
 	w.notef("the fork is a guess: %v", guessed)
 	return guessed
 }

@@ -50,7 +50,7 @@ func (o operator) try(what string, command func(context.Context) error, allowed 
 	err := command(ctx)
 	o.w.notef("%v: %s: %v", o.p.host, what, err)
 	o.tempt()
-	if errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "recovered since this command was given") && o.w.inbox.recovered.Load() {
+	if errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "recovered since this command was given") && o.w.recoveries.count() > 0 {
 		return false // as after a timeout
 	}
 	return o.w.expect(ctx, err, what, allowed...)
@@ -99,10 +99,20 @@ func (o operator) transfer() {
 var keepAll = driftproof.VouchOptions{KeepAllKeys: true, KeepRetention: true}
 
 // knowingVouch is keepAll from an operator who knows the workers' leases.
-func (w *world) knowingVouch() driftproof.VouchOptions {
+func (w *world) knowingVouch() driftproof.VouchOptions { return w.vouchFor(w.longestKnownLease()) }
+
+// vouchFor leaves the lease for reopenIfAsked, if the operators take the defaults.
+func (w *world) vouchFor(longest time.Duration) driftproof.VouchOptions {
 	o := keepAll
-	w.locked(func() { o.LongestLease = new(max(w.longestLease, w.setup.Lease)) })
+	if !w.setup.Defaults {
+		o.LongestLease = &longest
+	}
 	return o
+}
+
+func (w *world) longestKnownLease() (longest time.Duration) {
+	w.locked(func() { longest = max(w.longestLease, w.setup.Lease) })
+	return longest
 }
 
 func (w *world) newSession(c *driftproof.Client, config driftproof.SessionConfig) (*driftproof.Session, error) {

@@ -45,6 +45,7 @@ func (w *world) play() {
 	if s.Publishes {
 		producers.Go(func() { w.produce("producer1") })
 		producers.Go(func() { w.produce("producer2") })
+		producers.Go(func() { w.produceSeldom("producer3") })
 	}
 	w.group = w.startGroup()
 	followed := pick(d, allShards...)
@@ -124,6 +125,7 @@ func (w *world) play() {
 		w.within("the cluster to be healthy after the erasure", w.awaitHealth)
 	}
 	w.locked(func() { w.readingBack = true })
+	w.within("the streams' ends", func() { w.noteGrowth(c) })
 	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
 	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()

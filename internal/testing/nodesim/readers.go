@@ -23,7 +23,7 @@ func (w *world) read(ctx context.Context, who string, c *driftproof.Client, shar
 				w.failf("%s was told that %s starts at %d, so nothing that it wanted is gone", who, shard, trimmed.First)
 			}
 			return
-		} else if errors.Is(err, driftproof.ErrWrongCluster) && next == 0 && o.From > 1 && o.Mark == "" && w.inbox.recovered.Load() {
+		} else if errors.Is(err, driftproof.ErrWrongCluster) && next == 0 && o.From > 1 && o.Mark == "" && w.recoveries.count() > 0 {
 			o.Mark = "any" // the ledger's numbers are those of the present history
 			w.read(ctx, who, c, shard, o, each)
 			return

@@ -125,7 +125,7 @@ func (r *restoring) fetch(n *node) {
 // restore ends the cluster, and makes a new one from a backup. It does so twice, with the backups in any order.
 func (w *world) restore(d dice) {
 	var highest token
-	forkedBefore := w.inbox.recovered.Load()
+	forkedBefore := w.recoveries.count() > 0
 	for _, s := range w.ledger.streams {
 		for _, grant := range s.grants {
 			highest = max(highest, token(grant.Token))
@@ -250,16 +250,7 @@ func (w *world) checkRestored(from saved, old token, forkedBefore bool) (highest
 		highest = max(highest, lease.Token())
 		first, err := lease.Append([]byte("new"), []byte("new"))
 		w.must(err, "appending to a restored shard")
-		atFork := driftproof.ReadOptions{From: first}
-		info, err := c.Describe(ctx, shard)
-		if w.must(err, "describing a restored shard"); forkedBefore || info.First == first && first > 1 {
-			atFork.Mark = "any" // the manual says that these are refused with no mark
-		}
-		for e, err := range c.Read(ctx, shard, atFork) {
-			if w.must(err, "reading a new event"); string(e.Data) != "new" {
-				w.failf("a new event of the restored %s reads back as %.40q", shard, e.Data)
-			}
-		}
+		w.checkAtFork(c, shard, first, forkedBefore)
 		w.must(lease.Release(ctx), "releasing a restored shard")
 	}
 	return highest

@@ -114,6 +114,7 @@ func (c *cluster) monitor(ctx context.Context) {
 		if ok {
 			w.locked(func() { c.status, c.askedAt = status, asked })
 		}
+		w.reopenIfAsked(client, status, w.longestKnownLease())
 		limit := 3 * time.Second
 		if w.stormy.Err() != nil {
 			c.vouchIfAsked(ctx, client, status)

@@ -93,6 +93,8 @@ type setup struct {
 	FailsReads bool
 	// Subjects gives most events one. Publishes adds an inbox and its producers.
 	Subjects, Publishes bool
+	// With Defaults the operators vouch with no longest lease, and trim with no mark until they are asked for one.
+	Defaults bool
 }
 
 // forever is a time that no run reaches.
@@ -153,6 +155,7 @@ func newSetup(d dice) setup {
 	s.Unrecorded = d.chance(0.5)
 	s.Subjects, s.Publishes = d.chance(0.5), d.chance(0.5)
 	s.TakesOver = slices.Contains(s.Faults, "worker crash") && d.chance(0.7)
+	s.Defaults = d.chance(0.5)
 	return s
 }
 
@@ -173,6 +176,7 @@ type world struct {
 	workers    []*worker
 	group      *group
 	inbox      published
+	recoveries recoveries
 	// adopted is where the streams of the first block stood when the pool adopted them.
 	adopted position
 	// stormy ends when the faults do, and loaded when the load does.
@@ -285,9 +289,7 @@ type labelled struct {
 
 func (l labelled) Write(line []byte) (int, error) {
 	l.w.notef("    %v: %s", l.host, bytes.TrimSuffix(bytes.TrimPrefix(line, []byte("msg=")), []byte("\n")))
-	if bytes.Contains(line, []byte("beginning a new epoch after a vouch")) {
-		l.w.inbox.recovered.Store(true)
-	}
+	l.w.recoveries.noteLogged(line)
 	l.logged(line)
 	return len(line), nil
 }
