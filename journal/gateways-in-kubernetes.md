@@ -22,3 +22,10 @@ A gateway with at most 500 connections stops at once, since that is one second's
 With 4,000 Go workers on two gateways, each appending once a second, the stopping gateway took 1,911, 1,419, 892, 398, 23 and 0 appends in the first six seconds, and no append failed.
 We expected it to end then. It waited out its 9 s, since its connections fell only from 2,022 to 801 and then rose. We suppose that they were standbys, for which the workers had no other gateway.
 We did not measure the other gateway's waits against those of a stop without draining.
+
+## The trial
+
+The whole trial, on a host with a load of 40 to 60, failed before it reached the gateways. All eight pods became unready after `set add`, as [once before](deployment-trial.md#the-guest), and lookups took 1 to 2 s. We again suspect starvation, and again have not shown it.
+
+We then ran a shortened copy, with three servers, no set, no roll of the servers, and an image that held only the program. Its first run showed that `enroll` takes one gateway at a time. In its second, three gateways became ready,
+got 17 datagrams for 20 appends, and were rolled while `driftproof run` kept its lease. **The script has not passed in one piece with the gateways' steps.**
