@@ -199,7 +199,9 @@ func (c *readBackCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("--start, which is needed without --tls: %w", err)
 		}
 	}
-	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, c.Slice, lab.Credentials(c.TLS), start, w) })
+	return writeFile(c.Out, func(w io.Writer) error {
+		return lab.ReadBack(ctx, s, c.Addr, c.Slice, lab.Credentials(c.TLS), start, w)
+	})
 }
 
 type mergeCommand struct {

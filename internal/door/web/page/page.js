@@ -64,7 +64,8 @@ async function call(method, request) {
     body: JSON.stringify(request),
     signal: AbortSignal.timeout(5000),
   }).catch(() => { throw new Error(`${location.host} does not answer, so the figures below are old`); });
-  element("login").hidden = response.status !== 401;
+  // In an outage the status takes an outage key, and a server cannot say that a key is missing.
+  if (method === "Status") element("login").hidden = response.status !== 401 && response.status !== 503;
   element("figures").hidden = response.status === 401;
   const body = await response.json();
   if (!response.ok) throw new Error(body.message);
@@ -161,7 +162,7 @@ async function refresh() {
     const activity = await call("Activity", {}).catch(() => undefined);
     if (activity) showActivity(/** @type {Activity} */ (activity));
   } catch (error) {
-    showHealth("unknown", key || element("login").hidden ? [describe(error)] : []);
+    showHealth("unknown", key || !element("figures").hidden ? [describe(error)] : []);
   }
   setTimeout(refresh, 1000);
 }

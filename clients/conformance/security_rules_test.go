@@ -1,0 +1,14 @@
+package conformance
+
+import "github.com/driftproof/driftproof/driftprooftest"
+
+func init() {
+	add := func(name string, secure bool, check func(*world)) {
+		rule := rules[0]
+		rule.name, rule.options, rule.check = name, driftprooftest.Options{Servers: 1, Secure: secure}, check
+		rules = append(rules, rule)
+	}
+	add("NoKeyIsSentBeforeTheRevocationsAreKnown", true, noKeyIsSentBeforeTheRevocationsAreKnown)
+	add("ABalancerWithManyDoorsServesAfterARevocation", true, aBalancerWithManyDoorsServesAfterARevocation)
+	add("AClientBeyondLoopbackSaysWhichClusterItMeans", false, aClientBeyondLoopbackSaysWhichClusterItMeans)
+}
