@@ -81,7 +81,8 @@ type Client struct {
 // Dial connects to a cluster. It tries each address once, so it fails at once if nothing listens
 // there (ErrUnavailable), the key is wrong (ErrUnauthenticated), the key would leave this machine
 // without TLS (ErrInvalid), or Config.Cluster names another cluster or the addresses leave it unclear
-// which is meant (ErrWrongCluster). The context bounds only the call.
+// which is meant (ErrWrongCluster). With TLS it waits for doors that are crowded, and to hear which
+// certificates are revoked. The context bounds only the call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	clk, err := clock.FromContext(ctx)
 	if err != nil {
