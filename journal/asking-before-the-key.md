@@ -33,6 +33,10 @@ Three servers and the clients shared four cores, and all clients dialled at once
 We had guessed that a dropped handshake costs too little to matter. But each has its sockets and its key share, and a failed `Dial` forgot its answers and its backoff. Any fixed limit on the pause fails at some size of fleet, so
 the pause grows with the wait, up to a minute. Go's `Dial` now also waits for crowded doors when it makes its real connection.
 
+**40,000 clients on those four cores did not start.** After 420 s, at most 11 of each 2,000 were in. That set-up was also past its limits, with 20,000 files for each server, one address's ports for all clients, and a build beside it, and 0.6.0 was not run in it.
+But it shows a loop that remains. The doors were too starved to say that they were crowded, so `Dial` gave up after 20 s of silence, about six times for each client, and each new call began with short pauses.
+Waiting through silence for as long as the context lasts would end that. It is untried, and a `Dial` with no deadline would then wait for ever.
+
 One more address is asked after each 0.5 s of silence, where it was 0.1 s. At crowded doors that question stands so far behind the others that the client has hung up before its turn. A paused door thus costs a start 0.5 s, or 5 s if it is one of two.
 
 ## Python
