@@ -28,4 +28,7 @@ The thread waits up to 5 s for a free megabyte, and ends the leases and their ap
 | Go | `runtime.Goexit` in a hook ended the goroutine that reads from the door, and all later hooks | The client fails |
 | Go | A panic under the client's lock, on a handler's goroutine, waited for that lock in order to release the lease | The panic ends the process |
 
+Python's rule at first ended healthy sessions. When the client leaves a door, gRPC raises `CancelledError` in a write that is still waiting, which looked like a cancelled task. So one paused door
+failed both of two programs that were sending megabytes. The write now translates that error, as every read already did, and `test_leaving.py` tests it.
+
 The suite breaks a client through the one piece of the program's code that all four call from most of their parts, the lease clock. It also takes a worker's file descriptors away while its connections are reset.

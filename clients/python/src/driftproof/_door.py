@@ -392,7 +392,8 @@ class AppendStream(Stream):
     _answered = False
 
     async def send(self, request: pb.AppendManyRequest) -> None:
-        with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # receive says why
+        # If the stream has failed, `receive` says why.
+        with self._door.translating(), contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
             await self._call.write(request.SerializeToString())
 
     async def receive(self) -> pb.AppendManyResponse:
