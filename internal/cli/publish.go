@@ -73,6 +73,8 @@ func (c publishCmd) report(a *app, client *driftproof.Client, producer *driftpro
 		return fmt.Errorf("%w\nThe first %d lines were confirmed, but a recovery or a restore may have lost them. To be sure, %s", cmp.Or(failure, err), end-first, again(first))
 	case errors.Is(failure, driftproof.ErrConflict) && uncompared > 0:
 		return fmt.Errorf("%w\n%s: %d. If this is another input, give it a new --producer", failure, leftOut, uncompared)
+	case errors.Is(failure, driftproof.ErrConflict) && first > 1 && err == nil && latest.Next() > end: // as after a run that ended in an outage
+		return fmt.Errorf("%w\nOnly if you are sure that the lines below %d are the ones that were published, %s", failure, latest.Next(), again(latest.Next()))
 	case errors.Is(failure, driftproof.ErrConflict):
 		return fmt.Errorf("%w\nIf a recovery has lost lines, %s", failure, again(end))
 	case errors.Is(failure, driftproof.ErrForgotten):

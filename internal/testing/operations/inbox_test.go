@@ -85,6 +85,7 @@ func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
 		{"22", "x y last", true, "other events"},
 		{"22", "d e last f", false, "Lines published: 4\n"},
 		{"22", "x y last f", true, "go on from 26"},
+		{"23", "e last f g", true, `without its first 3 lines, with --producer "scans.csv" --from 26`},
 	} {
 		cmd := c.command("publish", "in", "--producer", "scans.csv", "--from", run.from)
 		cmd.Stdin = strings.NewReader(strings.NewReplacer("header ", longHeader, " ", "\n").Replace(run.input + " "))
