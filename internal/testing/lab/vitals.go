@@ -39,11 +39,12 @@ func (h *host) examine(ctx context.Context, final bool) {
 			continue
 		}
 		all.Go(func() {
+			asked := time.Now()
 			if m, err := h.access.scrape(ctx, p.door); err == nil {
 				h.journal.add(entry{Checkup: &checkup{p.name, final, report.Vitals{
 					UpS: time.Since(l.began).Seconds(), RSSMiB: m["process_resident_memory_bytes"] / mib, HeapGoalMiB: m["go_memstats_next_gc_bytes"] / mib,
 					Goroutines: m["go_goroutines"], OpenFiles: m["process_open_fds"], ArchivedMiB: m["driftproof_archived_bytes"] / mib,
-					Runs: m["driftproof_runs"],
+					Runs: m["driftproof_runs"], MetricsMs: float64(time.Since(asked).Milliseconds()),
 				}}})
 			}
 		})
@@ -141,6 +142,7 @@ func (r *run) fillNodes(out *report.Report) {
 		g.RSSMiB = max(g.RSSMiB, n.End.RSSMiB-n.Start.RSSMiB)
 		g.Goroutines = max(g.Goroutines, n.End.Goroutines-n.Start.Goroutines)
 		g.OpenFiles = max(g.OpenFiles, n.End.OpenFiles-n.Start.OpenFiles)
+		g.MetricsMs = max(g.MetricsMs, n.Start.MetricsMs, n.End.MetricsMs)
 		out.Server.ArchivedMiB = max(out.Server.ArchivedMiB, n.End.ArchivedMiB)
 	}
 }

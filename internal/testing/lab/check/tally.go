@@ -303,10 +303,14 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 }
 
 // start is the time from the first machine's start until every shard had a holder, and every worker a shard. The first
-// workers to connect take all shards, long before the last has connected. A worker that gets its first shard only after
-// another has failed may have been a spare, and does not count.
+// workers to connect take all shards, long before the last has connected. One that never gets any counts until the run's end.
+// But if there are spare workers or missing records, a worker's first known grant may be a takeover, so none counts after a fault.
 func (t *tally) start() time.Duration {
-	began, ended, failed := t.allHeld, t.allHeld, t.firstHit()
+	began, ended, failed, fleet := t.allHeld, t.allHeld, t.firstHit(), t.Scenario.Fleet
+	everyWorker := fleet.Workers <= cmp.Or(fleet.Partitions, fleet.Shards) && !t.partial
+	if everyWorker {
+		failed = forever
+	}
 	joined := map[uint32]record.Time{}
 	for _, p := range t.processes {
 		if p.Machine != record.Readers {
@@ -320,6 +324,9 @@ func (t *tally) start() time.Duration {
 	}
 	for _, at := range joined {
 		ended = max(ended, at)
+	}
+	if everyWorker && len(joined) < fleet.Workers {
+		ended = t.end
 	}
 	return ended.Sub(began)
 }

@@ -224,9 +224,34 @@ func TestTheStartLastsUntilEveryWorkerHoldsAShard(t *testing.T) {
 
 func TestASpareWorkersTakeoverIsNoPartOfTheStart(t *testing.T) {
 	w := newWorld(t)
+	w.in.Scenario.Fleet.Workers = 3
 	for shard := range uint32(2) {
 		w.grant(1, 7*s, 2, w.grant(0, -900*ms, 1, w.source.Stream(shard)).work(3*s).stream).work(source.Never)
 	}
 	w.alive[0], w.in.Faults = 4*s, []Fault{{Start: wall(4 * s), Machines: []int{0}, Ends: true}}
 	near(t, "acquire_all_s", w.judge().AcquireAllS, 0.1, 0)
+}
+
+// On several hosts the run begins at an agreed time, whether or not the fleet has started.
+func TestNoFaultCutsASlowStartShort(t *testing.T) {
+	for want, joins := range map[float64]bool{8: true, 13: false} {
+		w := newWorld(t)
+		w.in.Faults = []Fault{{Start: wall(2 * s), End: wall(2*s + ms), Machines: []int{0}}}
+		w.grant(0, -900*ms, 1, w.source.Stream(0)).work(source.Never)
+		if first := w.grant(0, -900*ms, 2, w.source.Stream(1)); joins {
+			first.work(6*s).end(6900*ms, record.Released)
+			w.grant(1, 7*s, 3, first.stream).work(source.Never)
+		}
+		near(t, "acquire_all_s", w.judge().AcquireAllS, want, 0)
+	}
+}
+
+func TestALeaseThatIsTakenFromAProcessThatBeganAfterAKillCountsAsLost(t *testing.T) {
+	w := newWorld(t)
+	w.in.Faults = []Fault{{Start: wall(-3 * s), End: wall(-2 * s), Machines: []int{0}, Ends: true}}
+	w.alive[0] = 4 * s // and no fault explains its silence
+	w.grant(1, 7*s, 2, w.grant(0, -ms, 1, w.source.Stream(0)).work(3*s).stream).work(source.Never)
+	if r := w.judge(); r.HealthyLeasesLost != 1 || r.Takeover.Count != 0 {
+		t.Errorf("%d healthy leases were lost, and %d taken over", r.HealthyLeasesLost, r.Takeover.Count)
+	}
 }

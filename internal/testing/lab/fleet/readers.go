@@ -288,12 +288,17 @@ func (s *schedule) run(sleepUntil func(time.Duration) bool, read func(shard uint
 
 func (r *readers) history(ctx context.Context, c *driftproof.Client, s *schedule) {
 	s.run(func(due time.Duration) bool { return r.sleepUntil(ctx, due) }, func(shard uint32, due time.Duration) {
-		at, began := reading{Stream: r.source.Stream(shard)}, record.Now()
-		if r.read(ctx, c, &at, false, func(time.Duration) bool { return true }) {
-			r.measure(record.HistoryRead, due, record.Now())
-			r.note(&at, began)
-		}
+		r.readWhole(ctx, c, shard, due)
 	})
+}
+
+// readWhole counts a read that the run's end cuts short with the time that it has reached, or the slowest would be left out.
+func (r *readers) readWhole(ctx context.Context, c *driftproof.Client, shard uint32, due time.Duration) {
+	at, began := reading{Stream: r.source.Stream(shard)}, record.Now()
+	whole := r.read(ctx, c, &at, false, func(time.Duration) bool { return true })
+	if r.measure(record.HistoryRead, due, record.Now()); whole {
+		r.note(&at, began)
+	}
 }
 
 // sleepUntil waits for a time of the source's. It returns false once ctx has ended.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
 )
@@ -49,4 +52,19 @@ func TestHistoryReadsDoNotWaitForEachOther(t *testing.T) {
 			t.Errorf("%d of %d reads began late", late.Load(), reads.Load())
 		}
 	})
+}
+
+func TestAReadThatTheRunsEndCutsShortCounts(t *testing.T) {
+	sc, err := scenario.Load("../../../../scenarios/small.toml", "warmup=1s", "duration=9s", "fault=[]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &readers{process: &process{Config: Config{Scenario: sc}, source: source.New(sc)}}
+	r.epoch.Store(int64(record.Now().Add(-12 * time.Second)))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	r.readWhole(ended, driftprooftest.New(t, driftprooftest.Options{Servers: 1}).Client(), 0, 2*time.Second)
+	if got := &r.durations[record.HistoryRead]; got.Count() != 1 || got.Max < 10*time.Second {
+		t.Errorf("%d reads were counted, and the longest took %v", got.Count(), got.Max)
+	}
 }

@@ -182,6 +182,8 @@ type Vitals struct {
 	OpenFiles   float64 `json:"open_files"`
 	ArchivedMiB float64 `json:"archived_mib"`
 	Runs        float64 `json:"runs"`
+	// MetricsMs is how long the node took to give these.
+	MetricsMs float64 `json:"metrics_ms"`
 }
 
 // Growth is the most that any of the Nodes gained.
@@ -192,6 +194,8 @@ type Growth struct {
 	OpenFiles  float64 `json:"open_files"`
 	// WaitP99Times is the p99 wait in the last sixth of the timed part, divided by that in the first.
 	WaitP99Times float64 `json:"wait_p99_times"`
+	// MetricsMs is the longest that any of them took to give its metrics.
+	MetricsMs float64 `json:"metrics_ms"`
 }
 
 // Rebuild counts the wiped servers that caught up, and describes the slowest.
