@@ -49,7 +49,6 @@ func trials(t *testing.T) (names []string) {
 func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
 	named := found(t, "../docs/reference/guarantees.md", `knownbugs/testdata/\w+/([\w-]+)`)
 	named = append(named, found(t, "../docs/reference/guarantees.md", `(TestKnownBug\w+)`)...)
-	named = append(named, found(t, "../docs/reference/guarantees.md", `(TestKnownBug\w+)`)...)
 	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0] + found(t, "../docs/known-issues.md", `(?s)(.*)`)[0]
 	for _, match := range regexp.MustCompile(`(?m)^\|(.*)\|$`).FindAllStringSubmatch(issues, -1) {
 		row := match[1]

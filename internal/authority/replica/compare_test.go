@@ -46,9 +46,8 @@ func TestARepeatThatCannotBeComparedIsNotConfirmed(t *testing.T) {
 	var leases []lease // one for each, since a repeat may end its lease
 	for i, repeat := range repeats {
 		l := r.acquire(fmt.Sprint("shard", i))
-		if send(l, 1, "abc", "x"); repeat.later {
-			send(l, 4, "d", "y")
-			send(l, 5, "e", "z")
+		if send(l, 1, "abc", "x") != wire.Stored || repeat.later && (send(l, 4, "d", "y") != wire.Stored || send(l, 5, "e", "z") != wire.Stored) {
+			t.Fatalf("the batches before repeat %d were not all stored", i)
 		}
 		leases = append(leases, l)
 	}

@@ -79,27 +79,28 @@ func TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt(t *testing.T) {
 
 // The producer has published before version 6, so no running checksum shows whose events the inbox has.
 func TestARetryIsConfirmedThoughTheInboxHasNoRunningChecksum(t *testing.T) {
-	h := new(fakeHost)
-	p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Partitions: 1, Next: 30}, 30)
-	if err != nil {
-		t.Fatal(err)
-	}
-	p.Add(make([]wire.Message, 5))
-	var a wire.Append
-	if _, _, _, err := wire.ParseTagged(h.requests[0].GetPublish(), &a); err != nil {
-		t.Fatal(err)
-	}
-	save, _ := a.Save()
-	head, _ := inbox.ParseHead(save.Cursor)
-	for _, sum := range []uint64{0, head.Before + head.Added} { // from version 7 on, the inbox takes the sender's
-		retry := *p
-		retry.unconfirmed, retry.calls = backlog{}, nil
-		for range 5 {
-			retry.unconfirmed.add(wire.Message{})
+	for _, adopts := range []bool{false, true} { // from version 7 on, the inbox takes the sender's
+		h := new(fakeHost)
+		p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Partitions: 1, Next: 30}, 30)
+		if err != nil {
+			t.Fatal(err)
 		}
-		retry.known = &pb.Inbox{Next: 35, LastSum: head.LastSum, RunningSum: sum}
-		if retry.skipStored(35); retry.Stored() != 35 {
-			t.Errorf("with the checksum %x, the events below %d are confirmed: %v", sum, retry.Stored(), retry.Err())
+		p.Add(make([]wire.Message, 5))
+		var a wire.Append
+		if _, _, _, err := wire.ParseTagged(h.requests[0].GetPublish(), &a); err != nil {
+			t.Fatal(err)
+		}
+		save, _ := a.Save()
+		head, _ := inbox.ParseHead(save.Cursor)
+		found := &pb.Inbox{Next: 35, LastSum: head.LastSum}
+		if adopts {
+			found.RunningSum = head.Before + head.Added
+		}
+		p.stop() // the answer is lost in a failover
+		p.lookUp()
+		h.dones[1](&pb.Response{Body: &pb.Response_Inbox{Inbox: found}}, nil)
+		if p.Stored() != 35 || p.Uncompared() != 0 {
+			t.Errorf("with the checksum %x, the events below %d are confirmed, and %d are uncompared: %v", found.GetRunningSum(), p.Stored(), p.Uncompared(), p.Err())
 		}
 	}
 }
