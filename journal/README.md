@@ -22,7 +22,7 @@ Read these first, in this order. [The architecture](../docs/internals/architectu
 | A slow node is treated as failed, but a distant one is not slow | [one-judge](one-judge.md) | [placement](placement.md) |
 | The real nodes are tested under random faults, in virtual time | [whole-node-simulation](whole-node-simulation.md) | [wider-search](wider-search.md), [audit-runs](audit-runs.md) |
 
-The folder [bugs](bugs) has a file for each fixed bug, which says how it was found, its cause and its fix.
+The folder [bugs](bugs) has a file for each fixed bug, which says how it was found, its cause and its fix. [Its index](bugs/README.md) sorts them by area and cause, with a lesson for each cause.
 
 ## Reading older entries
 

@@ -24,3 +24,18 @@ Release 0.6.0 ignores the option. To compare with it under `sync_delay`, apply t
 **The lost leases.** A process whose last status was over 2 s older than the end of the run counted as dead, if any fault had ever ended a process of its machine. No fault
 explained that death, so its leases counted as lost. The same question excused too much in two other places: an unknown outcome, and a damaged record,
 of a process that began after the kill. All three now ask about the process itself. A lease that its worker is told it has lost, or that another worker is granted, still counts.
+
+## A second reading
+
+The record's delay is right on one host and on several, which share the code that sets it. A real loss still counts, and a new test shows that for a lease which another worker is granted after a silence that no fault explains.
+Two figures could still be too good.
+
+| Figure | What was left | Now |
+| --- | --- | --- |
+| `acquire_all_s` | One host waits for an even fleet before the warm-up, but several begin at an agreed time. A worker whose first grant came after the first fault, or never, was then left out. A made-up start of 8 s read 0.1 s, and `cold-start` could have met its bound so | Every worker counts, and one that never gets a shard counts until the run's end. The old rule stays for spare workers and missing records, where a first grant may be a takeover |
+| `history_read_ms` | A read that was still under way at the run's end was not counted, so an overload hid its slowest reads | It counts with the time that it had reached. The run does not wait for it, so that is a lower bound |
+
+The start's figure is now stricter than "until every shard was held", and never smaller. These were only read, and are left:
+
+- With more workers than shards, a spare worker's first grant from rebalancing lengthens the start.
+- On several hosts, a power cut is dated by the host's last entry in its journal. A process that began after that entry does not count as ended by the cut, so its damaged record stops the check with an error.

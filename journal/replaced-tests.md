@@ -403,3 +403,68 @@ These are stricter, and found no fault in the product.
 
 Seeds 51 and 119 then failed on a producer with an issued id, whose events "were not compared". The simulation excused that only for the later of two processes that share an id. It now does so for the first too,
 once another has taken that id and so can overtake it. An id that only one process has had is still not excused.
+
+## A second reading of all changes since daddc1d4
+
+A reader who wrote none of them read every changed or deleted test, check, model and trial. No scenario had been eased, and no seed changed.
+
+### Weaker, and mended
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| `TestFollowersThatWereAwayHoldNoTimeBack` | Only a new process needs the 60 ms, but pauses and cuts shared them, and the first second went unchecked | `TestAFollowerThatKeepsItsClockHoldsNoTimeBackAtAll` allows those two nothing, and the election two heartbeats. The cost of a restart stays, since credit for a new process was the fault |
+| The lab's wait for metrics | The story on virtual time catches a scrape that waits for something, but not one that computes for long. The soak no longer bounded that either | The report has `metrics_ms`, and the soak bounds it by the old 3 s. The soak was not run again. `TestTrimmingAcrossHosts` **stays weaker:** it no longer judges that speed, and its slow scrapes were traced to a starved machine |
+| `TestARetryIsConfirmedThoughTheInboxHasNoRunningChecksum` | It called an inner function, where its forerunner lost an answer and looked the inbox up | It goes that way again, and demands that nothing be left uncompared |
+| `TestARepeatThatCannotBeComparedIsNotConfirmed` | It no longer checked that its first appends were stored | It does again |
+
+### Weaker, and left
+
+| Test | Verdict |
+| --- | --- |
+| `--gone 0` | No test takes it from the command to the end any longer, since no kept cluster has a set that changed before version 6. The state's half and the check's half each have a test, and `TestALossIsRefusedWhileAFormerNodeIsDown` covers the way between them for a named node |
+| The simulation's and the audit's producers | They excuse refusals that the product now makes on purpose, and one excuse was widened after two seeds had failed. It needs a shared id, and either a start after 1 or uncompared repeats. A wrong "cannot compare" at the first try would pass. But a resumed producer may not get it, and the checks of what is stored are unchanged |
+
+### As strict, or stricter
+
+| Tests | Verdict |
+| --- | --- |
+| `TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted` | Its lower bounds gave 120 ms, and its upper ones gained up to 4 s. The case that was turned round had demanded the fault |
+| `TestAStoppingWorkerHandsOnTheShardOfAStuckHandler` | The same lease, steps and checks |
+| The tests that list a loss again | They do so only after a change of term, and still fail if anything is given up |
+| The deleted tests of version 5 | Their code is gone, and `TestUnappliedChangesOfAKeyAreBounded` has the bound that remains. `TestARecoveryFinishesTheUpgrade` is `TestARecoveryRaisesOlderDataToTheOldestVersion`, which demands the same version |
+| Age limits, resets, revoked nodes, a recovery's defaults, sources, names and the rolling upgrade | Stricter |
+| Repeats, expiry, outage keys, late halts, backups and restores | Changed to the new behaviour, with as many checks. `--above 1` gives a restore no help |
+| `models/record.pml` | It no longer splits a write of a server in doubt, and neither does the code. Its two excused images are for cases that it did not have |
+
+### The promises and the known issues
+
+The eight promises are unchanged. Three weaker ones on availability were decided: a cluster no longer outlasts its certificates, a reboot waits for a set or a vouch, and service time stands while a leader hears no other running clock.
+
+| Left the README | Where it went |
+| --- | --- |
+| Uncompared repeats, a lost inbox's repeats, a fast leader, the archive that moved back, Python's revoked node, expired certificates, a removed server's status, pushed pages, tokens after a restore, `run` with no cgroup, the 65th waiter, hung listings and 17 resizes | Fixed, each with a test in the repository |
+| All disks and records, crashed storage nodes, the earlier cluster, a bare cursor, a new client's revoked node, a slow clock's certificate, stale reads and a client with no key | The assumptions, each with its argument and its trial |
+
+Three assumptions go beyond that list.
+
+- **A new client still goes on after 5 s if half of its addresses are silent.** With two addresses, a revoked node and a paused one, it sends its key. The aim had been to delete that fallback. The page advises three addresses.
+- A Go client of 0.5.0 can still confirm lost events by itself. That was half of a listed loss, and no trial shows it.
+- A record that stops for good within 5 s of an image has gone back with it. Only the model shows that.
+
+### The new conformance rules against the clients of 0.6.0
+
+Each ran once, with today's cluster and drivers.
+
+| Rule | Go | Java | Python | TypeScript |
+| --- | --- | --- | --- | --- |
+| Both rules on uncompared repeats, both on settings, `NoKeyIsSentBeforeTheRevocationsAreKnown` and `AClientBeyondLoopbackSaysWhichClusterItMeans` | Fails | Fails | Fails | Fails |
+| `EveryAddressGetsItsTurnAndMayBeManyDoors` | Fails | Fails | Fails | Fails |
+| `WaitersOfOneClientKeepTheirPlaces` | Passes | Fails | Fails | Fails |
+| `BusyHandlersCostNoLease` | Fails | Passes | Fails | Fails |
+| `EachConnectionIsJudgedByItsOwnProgress` | Passes | Passes | Fails | Fails |
+| `ARevokedNodeGetsNoKey` | Passes | Passes | Fails | Passes |
+| `AClientOutOfFilesGoesOnOrGivesUp` | Passes | Fails | Passes | Passes |
+| `AClientThatBreaksGoesOnOrGivesUp` | Fails, but only in waiting for the clock to break | Passes | Passes | Passes |
+| `AnEmptyOwnPositionMeansTheBeginning`, `ABalancerWithManyDoorsServesAfterARevocation` | Passes | Passes | Passes | Passes |
+
+The last row is no surprise: the servers make the one refusal, and the other rule guards against a side effect of a fix. But the rule on breaking shows no fault of a released client.
