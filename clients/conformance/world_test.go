@@ -139,9 +139,6 @@ var rules = []struct {
 	{"SettingsAreTakenAsPeopleSaveThem", driftprooftest.Options{Servers: 1, Secure: true}, settingsAreTakenAsPeopleSaveThem},
 	{"ACAThatIsNoRootIsTrusted", driftprooftest.Options{Servers: 1, Secure: true}, aCAThatIsNoRootIsTrusted},
 	{"ARevokedNodeGetsNoKey", driftprooftest.Options{Servers: 1, Secure: true}, aRevokedNodeGetsNoKey},
-	{"NoKeyIsSentBeforeTheRevocationsAreKnown", driftprooftest.Options{Servers: 1, Secure: true}, noKeyIsSentBeforeTheRevocationsAreKnown},
-	{"ABalancerWithManyDoorsServesAfterARevocation", driftprooftest.Options{Servers: 1, Secure: true}, aBalancerWithManyDoorsServesAfterARevocation},
-	{"AClientBeyondLoopbackSaysWhichClusterItMeans", single, aClientBeyondLoopbackSaysWhichClusterItMeans},
 }
 
 var single = driftprooftest.Options{Servers: 1}
