@@ -120,6 +120,7 @@ func (c *Core) propose(now clock.Instant) {
 		return
 	}
 	c.woken = false
+	c.spend(now)
 	proposed := c.proposer.Propose(c.state.Term, now, c.time.outran)
 	if len(proposed) > 0 {
 		c.rounds.begin(c, now)

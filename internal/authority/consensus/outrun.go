@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Service time ends leases and deletes old events, so one fast clock must not drive it. Each answer to a heartbeat says how far the
@@ -37,13 +38,19 @@ func (b *backing) take(m *Message) {
 	}
 }
 
-// spend follows a move of the leader's clock, and counts it as outrun unless a majority backs it.
-func (c *Core) spend(moved time.Duration) {
-	if !majority(c.members.GetMembers(), func(id uint64) bool { return id == c.id || c.peer(id).backing.credit >= moved }) {
-		c.time.outran += moved
+// spend reads the clock. Of a leader's move since the last reading, one tick's worth counts if a majority backs it, and all the
+// rest is outrun. The Proposer is told of no reading that has not been here, so it can count nothing else.
+func (c *Core) spend(now clock.Instant) {
+	moved := now.Sub(c.time.spentAt)
+	if c.time.spentAt = now; moved <= 0 || !c.leading() {
 		return
 	}
+	counts := min(moved, wire.TickCap)
+	if !majority(c.members.GetMembers(), func(id uint64) bool { return id == c.id || c.peer(id).backing.credit >= counts }) {
+		counts = 0
+	}
+	c.time.outran += moved - counts
 	for _, p := range c.peers {
-		p.backing.credit -= moved
+		p.backing.credit -= counts
 	}
 }

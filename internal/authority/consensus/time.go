@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -36,6 +35,7 @@ type timekeeper struct {
 	pulsed   bool
 	upkeepAt time.Duration
 	outran   time.Duration // as in Proposer
+	spentAt  clock.Instant // the reading up to which outran is known
 }
 
 func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age }
@@ -47,10 +47,9 @@ func (c *Core) Tick(now clock.Instant) {
 	t := &c.time
 	moved := now.Sub(t.tickedAt)
 	t.tickedAt = now
+	c.spend(now)
 	if moved > 0 {
-		if t.frozen = false; c.leading() {
-			c.spend(min(moved, wire.TickCap))
-		}
+		t.frozen = false
 		c.pass(min(moved, maxTick))
 	}
 }

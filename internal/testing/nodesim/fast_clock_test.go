@@ -9,8 +9,10 @@ import (
 )
 
 // ageOut fails unless an event lasts for its limit of a minute, and is gone soon after, while the servers' clocks run at these rates.
-func ageOut(t *testing.T, leaderRate, otherRate float64) {
+// The leader's also leaps by so much, ten times a second.
+func ageOut(t *testing.T, leaderRate, otherRate float64, leap time.Duration) {
 	t.Helper()
+	const leapEvery = 100 * time.Millisecond
 	tellWith(t, func(s *setup) { s.Lease = time.Minute }, func(w *world, _ dice) {
 		ctx := context.Background()
 		c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
@@ -27,17 +29,22 @@ func ageOut(t *testing.T, leaderRate, otherRate float64) {
 			leader.process.setClock(0, leaderRate)
 		})
 		for i, wait := range []time.Duration{time.Minute, 18 * time.Second} {
-			w.sleep(wait)
+			for range wait / leapEvery {
+				w.sleep(leapEvery)
+				w.locked(func() { leader.process.setClock(leap, leaderRate) })
+			}
 			info, err := c.Describe(ctx, "young")
 			w.assert(err == nil && info.First == driftproof.Seq(i+1), "the stream begins at %d, and not at %d: %v", info.First, i+1, err)
 		}
 	})
 }
 
-func TestALeadersFastClockDeletesNoYoungEvent(t *testing.T) { ageOut(t, 5, 1) }
+func TestALeadersFastClockDeletesNoYoungEvent(t *testing.T) { ageOut(t, 5, 1, 0) }
 
-func TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge(t *testing.T) { ageOut(t, 1.2, 1) }
+func TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge(t *testing.T) { ageOut(t, 1.2, 1, 0) }
 
 func TestClocksAtTheFastEndOfTheDriftBoundDeleteNoEventBeforeItsAge(t *testing.T) {
-	ageOut(t, 1.1, 1.1)
+	ageOut(t, 1.1, 1.1, 0)
 }
+
+func TestALeadersClockThatKeepsLeapingDeletesNoYoungEvent(t *testing.T) { ageOut(t, 1, 1, time.Second) }
