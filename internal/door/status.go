@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -159,7 +160,7 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		}
 	case 2*writing <= voters:
 		down = fmt.Sprintf("only %d of the %d voting servers are with the leader and have a disk that answers", writing, voters)
-	case leader.GetProblem() == sets.CommitsNothing:
+	case leader.GetProblem() == sets.CommitsNothing, slices.ContainsFunc(status.GetReasons(), func(r string) bool { return strings.HasPrefix(r, sets.Inquires) }):
 		down = "the leader can commit nothing"
 	case diskFull:
 		down = "appends are refused for lack of disk space: trim streams or add space"

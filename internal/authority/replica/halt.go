@@ -160,10 +160,10 @@ func (r *Replica) describeInquiry() []string {
 	r.leader.mu.Lock()
 	defer r.leader.mu.Unlock()
 	if r.asksInVain(r.raft.Load().Term) {
-		return []string{"the leader has started without its witness, and serves nothing until most nodes of one storage set have said what they know to be committed: " +
+		return []string{sets.Inquires + ", and serves nothing until most nodes of one storage set have said what they know to be committed: " +
 			"start them. If every set is gone for good, vouch for a majority of the servers"}
 	}
-	return []string{fmt.Sprintf("the leader has started without its witness, and serves nothing until the other nodes have said what they know to be committed: "+
+	return []string{fmt.Sprintf(sets.Inquires+", and serves nothing until the other nodes have said what they know to be committed: "+
 		"that takes %v, or up to %v while a storage node is silent", rebootInquiry, r.cfg.Limits.Inquiry)}
 }
 

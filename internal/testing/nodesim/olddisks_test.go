@@ -279,3 +279,16 @@ func TestTheMembersChangeWhileAllRecordsHang(t *testing.T) {
 		w.assert(w.observer.Now().Sub(began) < 20*time.Second, "the change waited for the records")
 	})
 }
+
+// The set is drained, so nothing else makes the cluster down.
+func TestTheStatusIsDownWhileTheLeaderWaitsForASet(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		nodes := w.withAnIdleSet(d)
+		w.must(w.cluster.connectTo(w.leader()).Admin().DrainSet(context.Background(), 1), "draining")
+		w.locked(func() { w.powerOff(nodes...) })
+		w.locked(w.imageServers(true))
+		w.awaitStatus("If every set is gone for good")
+		health := w.statusAfter(0).Health
+		w.assert(health == driftproof.Down, "the cluster serves nothing, and is %v", health)
+	})
+}
