@@ -76,7 +76,7 @@ func (d *Door) spreadTrim(key *pb.Key, shard string) {
 		resp, _ := d.askServer(ctx, server, ask) // one that fails says nothing
 		return resp.GetNonePushed()
 	}); len(pushing) > 0 {
-		_ = clock.Sleep(d.ctx, d.cfg.Clock, pushedPagesWait) // at a stop, the reply goes nowhere
+		_ = clock.Sleep(d.ctx, clock.Steady(d.cfg.Clock), pushedPagesWait) // at a stop, the reply goes nowhere
 	}
 }
 

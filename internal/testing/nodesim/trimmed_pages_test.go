@@ -44,3 +44,21 @@ func TestATrimWaitsOutPushedPagesAndNothingElse(t *testing.T) {
 		w.assert(took < wire.PushUnchecked, "long after the read, a trim took %v", took)
 	})
 }
+
+// A server that is down may have pushed pages, so the trim waits.
+func TestADoorWithAFrozenClockAnswersATrim(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers = 5 }, func(w *world, _ dice) {
+		leader, servers := w.leader(), w.cluster.serversNow()
+		frozen, down := servers[leader.id%5], servers[(leader.id+1)%5]
+		c := w.cluster.connectTo(frozen)
+		_, err := w.acquire(w.cluster.connectTo(leader), probeShard, time.Minute).Append(nil, []byte("a"))
+		w.must(err, "appending")
+		w.locked(func() { w.powerOff(down) })
+		w.sleep(5 * time.Second)
+		w.locked(func() { frozen.process.setClock(0, 0) })
+		w.within("the trim", func() {
+			_, err := c.Admin().Trim(context.Background(), probeShard, 2)
+			w.must(err, "trimming")
+		})
+	})
+}
