@@ -104,8 +104,27 @@ func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
 	})
 }
 
+// Release 0.6.0 kept a record too, but left no note of that in the data folder.
+func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
+	eachKept(t, []string{"v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+		c.newRecords = true
+		c.revive(true)
+		c.check(c.startAll())
+		admin, leads := c.door(0, c.Admin).Admin(), false
+		c.until("there is a leader, or the servers wait", func() bool {
+			status, _ := admin.Status(c.ctx)
+			leads = status.Leader != 0
+			return leads || strings.Contains(fmt.Sprint(status.Reasons), "vouch for the disks that went back")
+		})
+		if hadNoRecord := strings.Contains(c.t.Name(), "v5"); leads != hadNoRecord {
+			c.t.Errorf("the servers have a leader: %v", leads)
+		}
+	})
+}
+
 func TestServersThatAnEarlierReleaseFoundedStart(t *testing.T) {
 	eachKept(t, []string{"v3/unstarted", "v4/unstarted", "v5/unstarted", "v6/unstarted"}, func(c *oldCluster) {
+		c.newRecords = true
 		c.check(c.startAll())
 		c.client = c.door(0, "")
 		lease, err := c.client.Acquire(c.ctx, "a")

@@ -50,6 +50,8 @@ type oldCluster struct {
 	bucket           *disk.Mem
 	servers          []server.Running
 	program          version.Program
+	// newRecords gives each server an empty record at its start, in place of none.
+	newRecords bool
 }
 
 type oldStream struct {
@@ -158,7 +160,11 @@ func (c *oldCluster) startAll() (failure error) {
 		node.Program = c.program
 		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
 		if j := i - len(c.Doors); j < 0 {
-			s, err = server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: mem, Witness: c.witnesses[i], Storage: options})
+			config := server.Config{Node: node, ID: uint64(i + 1), FS: mem, Witness: c.witnesses[i], Storage: options}
+			if c.newRecords {
+				config.Record = c.newDisk()
+			}
+			s, err = server.Start(config)
 		} else {
 			s, err = server.StartStorage(server.StorageConfig{Node: node, ID: uint64(local.FirstStorageID + j), PeerAddr: c.StoragePeers[j], FS: mem, Storage: options})
 		}

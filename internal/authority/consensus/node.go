@@ -82,7 +82,7 @@ func Start(cfg Config) (*Node, error) {
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
 		ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record, Nonce: rand.Uint64() | 1,
-		Proposer: cfg.App, Logger: cfg.Logger, Limits: cfg.Limits,
+		Proposer: cfg.App, Logger: cfg.Logger, Limits: cfg.Limits, Version: cfg.Net.Versions().Known(),
 	})
 	if err != nil {
 		return nil, err

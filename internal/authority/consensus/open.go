@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Found writes a new cluster's first snapshot, at an index of at least 1, into an empty folder.
@@ -52,6 +53,8 @@ type CoreConfig struct {
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
 	Record      disk.FS
+	// Version is the cluster version that the data folder has.
+	Version uint8
 	// Nonce is a random number, new for each start and not zero.
 	Nonce    uint64
 	Proposer Proposer
@@ -80,6 +83,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	d := &Disk{log: l, witness: w, record: cfg.Record, acked: ackedFile{folder: cfg.Record}, note: recordNote{data: cfg.FS}}
 	c := newCore(cfg)
 	if err = c.recover(l); err == nil {
+		d.note.implied = cfg.Version == version.V6 && c.log.last().term > foundingTerm
 		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {

@@ -21,6 +21,8 @@ const (
 type recordNote struct {
 	data disk.FS
 	name string
+	// implied says that no file means recordKept, since the folder has run under release 0.6.0, which demanded a record.
+	implied bool
 	// synced says that this run has made the name durable.
 	synced bool
 }
@@ -82,7 +84,7 @@ func (n *recordNote) doubt(acked *witnessRecord) string {
 	switch {
 	case n.name == recordBehind:
 		return "its witness is gone, and it went on without its record before that"
-	case n.name == recordKept && acked == nil:
+	case (n.name == recordKept || n.implied) && acked == nil:
 		return "its witness and its record are both gone, as on a new machine with a copy of the data folder"
 	}
 	return ""
