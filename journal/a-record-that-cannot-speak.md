@@ -19,7 +19,7 @@ fails or catches up. A server with no witness counts as having lost writes if th
 | Stop acknowledging while the record hangs | One hung share under the home folders would stop the cluster. This alone would close the first gap below |
 
 `models/record.pml` now takes real images, on the same machine or a new one, and rejects five more rules. It shows two gaps. An image from the last moment before the note, which is up to 5 s if the record hangs,
-passes if the record never moves again: that is a record which went back with its disk. And an image from before a server's first acknowledgement under this release has no note.
+passes if the record never moves again: that is a record which went back with its disk. And an image from before a server's first acknowledgement under this release has no note. [A later fix](bugs/copies-from-before-the-upgrade-pass-for-a-power-cut.md) closed that for the folders of 0.6.0.
 
 ## The inquiry
 
