@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -29,13 +31,16 @@ type name struct {
 
 func (w *world) drivesGo() bool { return slices.Contains(w.program, goDriverArg) }
 
+func (w *world) hostName() string {
+	if w.drivesGo() {
+		return "doors.test" // Go would find localhost in the machine's own file
+	}
+	return "localhost" // a door without TLS takes no other name over HTTP
+}
+
 // name returns one whose answers keep their order, or else move on by one for each connection.
 func (w *world) name(rotates bool) name {
-	ips, hosts := []string{"127.0.0.1", "127.0.0.2"}, filepath.Join(w.TempDir(), "hosts")
-	host := "localhost" // a door without TLS takes no other name over HTTP
-	if w.drivesGo() {
-		host = "doors.test" // or else Go would find it in the machine's own file
-	}
+	ips, hosts, host := []string{"127.0.0.1", "127.0.0.2"}, filepath.Join(w.TempDir(), "hosts"), w.hostName()
 	var writing sync.Mutex
 	answer := func() {
 		writing.Lock()
@@ -85,6 +90,27 @@ func everyAddressOfANameGetsItsTurn(w *world) {
 			n.reset()
 			d.append(shard, "", "a").succeeds()
 		}
+	}
+}
+
+// With TLS and several names, a new client first asks what is revoked. Only each name's second address has a door.
+func everyAddressOfANameIsAskedWhatIsRevoked(w *world) {
+	hosts, config := w.name(false).env[0], w.frontConfig()
+	calls := map[string]call{}
+	for _, first := range []string{"refuses", "hangs"} {
+		var addrs []string
+		for range 2 {
+			listeners, _ := listenToAll(w.T, "127.0.0.1", "127.0.0.2")
+			_, port, _ := net.SplitHostPort(listeners[0].Addr().String())
+			if addrs = append(addrs, w.hostName()+":"+port); first == "refuses" {
+				w.must(listeners[0].Close())
+			}
+			w.earlierDoor(tls.NewListener(listeners[1], config), w.cluster.Servers()[0], new(atomic.Int64))
+		}
+		calls[first] = w.driver(longLease, hosts, "DRIFTPROOF_ADDR="+strings.Join(addrs, ","), "DRIVER_NO_UDP=1").start(command{Op: "acquire", Shard: first})
+	}
+	for first, c := range calls {
+		w.equal("what kept a client out when the first address "+first, c.outcome().Message, "")
 	}
 }
 

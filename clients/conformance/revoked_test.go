@@ -27,7 +27,7 @@ func (w *world) certificate(server uint64, renewed bool) tls.Certificate {
 	ca, err := security.LoadAuthority(filepath.Dir(w.cluster.CAFile()))
 	w.must(err)
 	dir := w.TempDir()
-	w.must(ca.Issue(dir, security.Identity{Cluster: w.client.Cluster(), Server: server}, []string{"127.0.0.1"}, time.Now(), time.Hour))
+	w.must(ca.Issue(dir, security.Identity{Cluster: w.client.Cluster(), Server: server}, []string{"127.0.0.1", w.hostName()}, time.Now(), time.Hour))
 	if renewed {
 		w.must(ca.Renew(dir, time.Now(), time.Hour))
 	}
@@ -77,28 +77,37 @@ func relayTo(conn net.Conn, addr string) {
 	}
 }
 
-// earlierDoors stand before a door, and answer as those of 0.5.0 do, which have no list of revoked nodes.
-func (w *world) earlierDoors(count int, door string, asked *atomic.Int64) (addrs []string) {
+// frontConfig has a gateway's certificate of its own, and takes whichever protocol a client offers.
+func (w *world) frontConfig() *tls.Config {
 	cert := w.certificate(0, false)
-	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: hello.SupportedProtos}, nil
 	}}
+}
+
+// earlierDoors stand before a door, and answer as those of 0.5.0 do, which have no list of revoked nodes.
+func (w *world) earlierDoors(count int, door string, asked *atomic.Int64) (addrs []string) {
+	config := w.frontConfig()
 	for range count {
 		l, err := tls.Listen("tcp", "127.0.0.1:0", config)
 		w.must(err)
 		addrs = append(addrs, l.Addr().String())
-		w.serve(l, func(conn net.Conn) {
-			request := make([]byte, 4096)
-			size, err := conn.Read(request)
-			if strings.HasPrefix(string(request), "GET /revoked ") {
-				asked.Add(1)
-				_, _ = io.WriteString(conn, "HTTP/1.0 404 Not Found\r\nContent-Length: 0\r\n\r\n")
-			} else if err == nil {
-				w.relayTLS(conn.(*tls.Conn), request[:size], door)
-			}
-		})
+		w.earlierDoor(l, door, asked)
 	}
 	return addrs
+}
+
+func (w *world) earlierDoor(l net.Listener, door string, asked *atomic.Int64) {
+	w.serve(l, func(conn net.Conn) {
+		request := make([]byte, 4096)
+		size, err := conn.Read(request)
+		if strings.HasPrefix(string(request), "GET /revoked ") {
+			asked.Add(1)
+			_, _ = io.WriteString(conn, "HTTP/1.0 404 Not Found\r\nContent-Length: 0\r\n\r\n")
+		} else if err == nil {
+			w.relayTLS(conn.(*tls.Conn), request[:size], door)
+		}
+	})
 }
 
 func (w *world) relayTLS(conn *tls.Conn, read []byte, addr string) {

@@ -10,5 +10,6 @@ func init() {
 	}
 	add("NoKeyIsSentBeforeTheRevocationsAreKnown", true, noKeyIsSentBeforeTheRevocationsAreKnown)
 	add("ABalancerWithManyDoorsServesAfterARevocation", true, aBalancerWithManyDoorsServesAfterARevocation)
+	add("EveryAddressOfANameIsAskedWhatIsRevoked", true, everyAddressOfANameIsAskedWhatIsRevoked)
 	add("AClientBeyondLoopbackSaysWhichClusterItMeans", false, aClientBeyondLoopbackSaysWhichClusterItMeans)
 }

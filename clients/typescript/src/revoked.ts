@@ -120,7 +120,8 @@ export class Revoked extends Set<string> {
 
   /** It hears any node, or a revoked one could keep the sound ones from being heard by calling them revoked. */
   #fetch(addr: string, ca: string | undefined, signal: AbortSignal): Promise<Failure | undefined> {
-    const options = { agent: false, lookup: names.lookup, secureContext: contextTrusting(ca), signal };
+    const lookup = names.nextLookup(`asking ${addr}`); // with turns of its own, apart from those of the visits
+    const options = { agent: false, lookup, secureContext: contextTrusting(ca), signal };
     return new Promise((resolve) => {
       const fail = (error: Error) => resolve(failureOf(error, request.socket));
       const request = get(`https://${addr}/revoked`, options, (response) => {

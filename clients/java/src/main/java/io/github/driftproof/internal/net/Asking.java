@@ -8,8 +8,11 @@ import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.v1.Revocations;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
@@ -41,6 +44,7 @@ public final class Asking {
   private static final double LONGEST_PAUSE = 60;
   private static final double LONGEST_PAUSE_IF_ABSENT = 2;
   private static final double LONGEST_LIMIT = 20;
+  private static final int HEAD_START_MS = 400;
   private static final int LONGEST_ANSWER = 256 << 10;
   private static final Pattern ANSWER = Pattern.compile("(?s)\\S+ (200|404).*?\r\n\r\n(.*)");
   private static final IOException SILENT = new IOException("no answer");
@@ -80,7 +84,7 @@ public final class Asking {
   private static boolean isAbsent(IOException failure) {
     return failure instanceof ConnectException
         || failure instanceof UnknownHostException
-        || failure.getCause() instanceof CertificateException;
+        || (failure != null && failure.getCause() instanceof CertificateException);
   }
 
   /** A door drops a handshake with this alert when too many are waiting. */
@@ -155,21 +159,46 @@ public final class Asking {
                     scope.soon(this::proceed);
                   });
       question.after(limit, () -> ended.accept(SILENT));
-      SocketChannel channel;
-      try {
-        channel = SocketChannel.open();
-      } catch (IOException failure) {
-        question.soon(() -> ended.accept(failure));
-        return;
-      }
       Loop loop = network.loop();
-      question.onCancel(() -> loop.help(() -> hangUp(channel)));
-      loop.help(
-          () -> {
-            IOException failure = fetch(channel.socket(), addr);
-            loop.post(() -> question.run(() -> ended.accept(failure)));
+      loop.when(
+          network.names().findInTurn(addr),
+          (ips, unknown) -> {
+            Runnable next =
+                unknown == null
+                    ? () -> dial(question, addr, ips, ended)
+                    : () -> ended.accept(new UnknownHostException(Connection.describe(unknown)));
+            loop.post(() -> question.run(next));
           });
     }
+  }
+
+  /** Asks at the first of a name's addresses that takes a connection. */
+  private void dial(
+      Scope question, String addr, List<InetAddress> ips, Consumer<IOException> ended) {
+    SocketChannel channel;
+    try {
+      channel = SocketChannel.open();
+    } catch (IOException failure) {
+      ended.accept(failure);
+      return;
+    }
+    Loop loop = network.loop();
+    question.onCancel(() -> loop.help(() -> hangUp(channel)));
+    List<InetAddress> rest = ips.subList(1, ips.size());
+    loop.help(
+        () -> {
+          IOException failure =
+              fetch(channel.socket(), addr, ips.get(0), rest.isEmpty() ? 0 : HEAD_START_MS);
+          boolean unreached =
+              failure instanceof SocketException || failure instanceof SocketTimeoutException;
+          // The name is absent only if all of its addresses are.
+          Consumer<IOException> restEnded = last -> ended.accept(isAbsent(last) ? failure : last);
+          Runnable next =
+              unreached && !rest.isEmpty()
+                  ? () -> dial(question, addr, rest, restEnded)
+                  : () -> ended.accept(failure);
+          loop.post(() -> question.run(next));
+        });
   }
 
   private static void hangUp(SocketChannel channel) {
@@ -184,10 +213,10 @@ public final class Asking {
    * Returns null once it has an answer. It hears any node, or a revoked one could keep the sound
    * ones from being heard by calling them revoked.
    */
-  private IOException fetch(Socket plain, String addr) {
+  private IOException fetch(Socket plain, String addr, InetAddress ip, int connectMs) {
     try {
       plain.setTcpNoDelay(true);
-      plain.connect(new InetSocketAddress(Access.hostOf(addr), Access.portOf(addr)));
+      plain.connect(new InetSocketAddress(ip, Access.portOf(addr)), connectMs);
       SSLSocket socket = network.trust().secure(plain, addr);
       socket
           .getOutputStream()

@@ -70,6 +70,11 @@ public final class Names {
     return () -> find(addr).thenApply(ips -> inTurn(addr, ips, first));
   }
 
+  /** Does the same for a question that is no visit, and leaves the visits' turns alone. */
+  CompletableFuture<List<InetAddress>> findInTurn(String addr) {
+    return find(addr).thenApply(ips -> inTurn("asking " + addr, ips, new AtomicReference<>()));
+  }
+
   private synchronized List<InetAddress> inTurn(
       String addr, List<InetAddress> ips, AtomicReference<InetAddress> first) {
     List<InetAddress> order = new ArrayList<>(ips);
