@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -75,6 +76,7 @@ type Cluster struct {
 	CAFile, Key string
 
 	config Config
+	opened time.Time // all certificates must end together, or a node whose clock is far ahead refuses the others
 	port   int
 	held   claims
 	mu     sync.Mutex // guards the lists of nodes and held against grow while a node starts
@@ -90,7 +92,7 @@ func Open(config Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	c := &Cluster{config: config}
+	c := &Cluster{config: config, opened: clock.System{}.Wall()}
 	if err := c.open(); err != nil {
 		return nil, errors.Join(err, c.held.Close())
 	}
@@ -119,7 +121,7 @@ func (c *Cluster) open() error {
 	if !resumed && c.config.Secure {
 		secret, hash := security.NewKey(c.ID)
 		c.Key, r.Key, genesis.Keys = secret, secret, []*pb.Key{security.FirstKey(hash)}
-		if _, err := security.NewAuthority(c.tlsDir(""), c.ID, clock.System{}.Wall()); err != nil {
+		if _, err := security.NewAuthority(c.tlsDir(""), c.ID, c.opened); err != nil {
 			return err
 		}
 	}
@@ -266,7 +268,7 @@ func (c *Cluster) add(k kind) (*Node, error) {
 		return nil, err
 	}
 	id := security.Identity{Cluster: c.ID, Server: n.ID}
-	return n, ca.Issue(c.tlsDir(n.Name), id, []string{loopback, "localhost"}, clock.System{}.Wall(), security.DefaultLifetime)
+	return n, ca.Issue(c.tlsDir(n.Name), id, []string{loopback, "localhost"}, c.opened, security.DefaultLifetime)
 }
 
 func (c *Cluster) tlsDir(node string) string { return filepath.Join(c.config.Dir, "tls", node) }
