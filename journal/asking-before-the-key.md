@@ -39,6 +39,11 @@ Waiting through silence for as long as the context lasts would end that. It is u
 
 One more address is asked after each 0.5 s of silence, where it was 0.1 s. At crowded doors that question stands so far behind the others that the client has hung up before its turn. A paused door thus costs a start 0.5 s, or 5 s if it is one of two.
 
+## Names with several addresses
+
+Java asked only a name's first address, and TypeScript always began there. With two names whose first addresses were down, Java never connected, and neither did TypeScript if they hung. Both now take the addresses in turn, and Java goes on to the next if one takes no connection.
+If every name's first address hangs, a start still takes 10 to 14 s, against 5 s in 0.6.0. Only Python races the handshakes of one name.
+
 ## Python
 
 gRPC shows no certificate and dials again by itself, so a look at the certificate proves nothing of the next connection. Once anything is revoked, its channels trust only the certificates that the client has seen in handshakes of its own, and not the CA.

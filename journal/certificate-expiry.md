@@ -34,10 +34,16 @@ A time that never goes back makes a mistake lasting: if most servers once boot t
 
 After a renewal the node's time is at least the new certificate's start, which is a day before its issue, until it next hears a majority. The file has a hash of the time and the certificate, so damage cannot move the time ahead.
 
+That way out was shut at first if someone had renewed while the clocks were still wrong. A node judged new files at the agreed time, at which the certificate from the future was valid and the right one had expired, so it kept the
+former until a restart. It now also takes a certificate that is valid by its own clock while the old one is not.
+
 ## The status
 
 The leader must know when every node's certificate ends. A field in each kind of report would have changed three messages. It has the certificates of its connections, but those stayed open through a renewal, and would also have been closed
 at the old end, all together and with nobody watching. So a node now connects again when its certificate changes, as a gateway already did when its holder changed. The 30 days count from the agreed time, so one wrong clock degrades nothing.
+
+A fixed 30 days left a cluster with certificates of two weeks degraded for good, so that `status --wait` stopped every rolling restart. The time is now at most a quarter of each certificate's life. A third would meet issuers that renew with a third left.
+The leader also went on naming a renewed node, for 18 s in one run and over 30 s in another, since an idle connection that the other end has closed stays listed until it is next used. It now goes by each node's newest connection.
 
 ## Tests
 

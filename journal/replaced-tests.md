@@ -354,6 +354,9 @@ These went with [a change](names-and-connections.md).
 `TestServersSoonSayThatTheirClocksHaveBeenPutBack` demanded that a node go back to the right time by itself. The agreed time [no longer goes back](certificate-expiry.md), so it now demands that, and then that a node with a new certificate
 has the right time within the same 30 s. `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` expects the new words of the same refusal, and the API's test of an outage now demands that an ordinary key be refused the status. The trials of expired certificates and of a removed server's status are now Go tests.
 
+The test of a certificate's last 30 days used one that lasted only 29, which is no longer due. It now ages its certificates, and also checks the last quarter of a short one. It failed in 2 of about 90 runs, when the
+set-up issued the certificates in different seconds and the server whose clock is 45 years ahead refused the others. A local cluster's certificates now end together, as those of `init` do.
+
 ## Repeats that are not compared
 
 These demanded that such repeats be confirmed, which was [the fault](uncompared-repeats.md).

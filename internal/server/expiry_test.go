@@ -88,8 +88,10 @@ func (c *clockCluster) stop() {
 	}
 }
 
-func (c *clockCluster) renew(i int, lifetime time.Duration) {
-	c.check(c.ca.Renew(c.folder(i), time.Now(), lifetime))
+func (c *clockCluster) renew(i int, lifetime time.Duration) { c.renewAt(i, time.Now(), lifetime) }
+
+func (c *clockCluster) renewAt(i int, issued time.Time, lifetime time.Duration) {
+	c.check(c.ca.Renew(c.folder(i), issued, lifetime))
 	_, err := c.tls[i].Reload()
 	c.check(err)
 }
@@ -170,14 +172,19 @@ func TestServersSoonSayThatTheirClocksHaveBeenPutBack(t *testing.T) {
 	c.check(c.dialFirst(time.Hour))
 }
 
-func TestTheStatusIsDegradedForTheLastThirtyDaysOfACertificate(t *testing.T) {
+func TestTheStatusIsDegradedForTheLastThirtyDaysOfACertificateOrItsLastQuarter(t *testing.T) {
 	t.Parallel()
-	c := startWithClocks(t, wrongBy(0), wrongBy(0), wrongBy(45*year)) // one wrong clock changes nothing
+	later := wrongBy(year)
+	c := startWithClocks(t, later, later, wrongBy(45*year)) // one wrong clock changes nothing
 	c.awaitStatus("^healthy")
-	c.renew(1, 29*day)
-	c.awaitStatus("^degraded.*certificates of node 2 expire soon")
-	c.renew(1, 31*day)
-	c.awaitStatus("^healthy")
+	const degraded = "^degraded.*certificates of node 2 expire soon"
+	for _, cert := range []struct {
+		age, left time.Duration
+		want      string
+	}{{year / 2, 29 * day, degraded}, {year / 2, 31 * day, "^healthy"}, {11 * day, 3 * day, degraded}, {9 * day, 5 * day, "^healthy"}} {
+		c.renewAt(1, later.Wall().Add(-cert.age), cert.age+cert.left)
+		c.awaitStatus(cert.want)
+	}
 }
 
 // Two clocks of three have the same word as if the time had come.

@@ -3,11 +3,29 @@ package security
 import (
 	"bytes"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
 )
+
+const warnWithin = 30 * 24 * time.Hour
+
+// End returns when the first certificate of a chain ends.
+func End(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// Due returns from when the nodes warn of a chain's end, and the status is degraded. A short-lived certificate is due only in its last
+// quarter, since no renewal could otherwise make the cluster healthy, and its issuer commonly renews it with a third left.
+func Due(chain []*x509.Certificate) time.Time {
+	var times []time.Time
+	for _, c := range chain {
+		times = append(times, c.NotAfter.Add(-min(warnWithin, c.NotAfter.Sub(c.NotBefore)/4)))
+	}
+	return slices.MinFunc(times, time.Time.Compare)
+}
 
 // agreedTime is the latest time that most servers' clocks have reached, in Unix seconds, or 0. It never goes back, but it belongs to
 // the node's certificate. So renewing that also gets rid of a time that was wrong. See journal/certificate-expiry.md.

@@ -42,6 +42,7 @@ type credentials struct {
 	roots   *x509.CertPool
 	chain   []*x509.Certificate
 	expires time.Time
+	due     time.Time
 	tickets *tls.Config // see ticketSealer
 	agreed  *agreedTime // shared by all that have the same certificate
 }
@@ -49,8 +50,6 @@ type credentials struct {
 const (
 	reloadEvery = 2 * time.Second
 	warnEvery   = time.Hour
-	// WarnWithin is how long before a certificate's end the nodes begin to warn, and the status is degraded.
-	WarnWithin = 30 * 24 * time.Hour
 )
 
 // Load reads a node's files, and checks that they belong together and name self.
@@ -99,10 +98,11 @@ func (n *Node) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", n.files.Cert, err)
 	}
+	wall := n.clock.Wall()
 	// The chain's own dates need no clock. But a CA's certificate may have been renewed since it signed the node's.
 	id, _, err := verifyChain(chain, next.roots, chain[0].NotBefore)
 	if err != nil {
-		id, _, err = verifyChain(chain, next.roots, n.clock.Wall())
+		id, _, err = verifyChain(chain, next.roots, wall)
 	}
 	if err != nil {
 		return false, fmt.Errorf("checking %s against %s: %w", n.files.Cert, n.files.CA, err)
@@ -110,13 +110,18 @@ func (n *Node) Reload() (changed bool, err error) {
 	if id != n.self {
 		return false, fmt.Errorf("%s is the certificate of %v, but this node is %v", n.files.Cert, id, n.self)
 	}
-	next.chain, next.expires = chain, endOf(chain, next.roots, chain[0].NotAfter, n.clock.Wall(), chain[0].NotBefore)
+	path := longestPath(chain, next.roots, chain[0].NotAfter, wall, chain[0].NotBefore)
+	next.chain, next.expires, next.due = chain, End(path), Due(path)
 	if next.tickets, err = ticketSealer(next.pem[0], next.pem[1]); err != nil {
 		return false, err
 	}
 	old := n.current.Load()
 	if old != nil && next.trustsAllOf(old) {
-		now := slices.MaxFunc([]time.Time{n.clock.Wall(), n.Agreed()}, time.Time.Compare) // the clock may be behind
+		// The clock may be behind. But the agreed time may be wrong too, and only a new certificate ends it.
+		now := slices.MaxFunc([]time.Time{wall, n.Agreed()}, time.Time.Compare)
+		if old.checkAsClient(wall) != nil && next.checkAsClient(wall) == nil {
+			now = wall
+		}
 		if err := next.checkAsClient(now); err != nil && old.checkAsClient(now) == nil {
 			return false, fmt.Errorf("clients would refuse %s: %w", n.files.Cert, err)
 		}
@@ -172,8 +177,11 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 // Expires returns the end of the node's certificate, or of a CA's that it needs if that is sooner.
 func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
+// Due returns when the node's certificate or its CA should have been renewed.
+func (n *Node) Due() time.Time { return n.current.Load().due }
+
 func (n *Node) warnOfExpiry(log *slog.Logger) {
-	if now := n.clock.Wall(); n.Expires().Sub(now) < WarnWithin {
+	if now := n.clock.Wall(); now.After(n.Due()) {
 		log.Warn("by this machine's clock, the node's certificate has expired or soon will; renew it with `driftproof cert renew`",
 			"file", n.files.Cert, "expires", n.Expires(), "now", now)
 	}
@@ -229,17 +237,14 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 	return err
 }
 
-// endOf returns when the chain's longest-lived path to a root ends, among the paths that are valid at one of the times.
-func endOf(chain []*x509.Certificate, roots *x509.CertPool, times ...time.Time) (end time.Time) {
+// longestPath returns the chain's longest-lived path to a root, among those that are valid at one of the times. There must be one.
+func longestPath(chain []*x509.Certificate, roots *x509.CertPool, times ...time.Time) []*x509.Certificate {
+	var all [][]*x509.Certificate
 	for _, at := range times {
 		_, paths, _ := verifyChain(chain, roots, at)
-		for _, path := range paths {
-			if first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(end) {
-				end = first.NotAfter
-			}
-		}
+		all = append(all, paths...)
 	}
-	return end
+	return slices.MaxFunc(all, func(a, b []*x509.Certificate) int { return End(a).Compare(End(b)) })
 }
 
 func optionsFor(chain []*x509.Certificate, roots *x509.CertPool, at time.Time, usage x509.ExtKeyUsage) x509.VerifyOptions {

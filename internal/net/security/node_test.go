@@ -159,6 +159,27 @@ func TestANewCertificateWaitsUntilItHasBegun(t *testing.T) {
 	}
 }
 
+// The node's certificate was issued while all clocks were years ahead, and they have since been put right.
+func TestARenewalEndsAWrongTimeAtWhichTheOldCertificateIsValid(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	n := start(t, ca, one, 3*year, 0)
+	n.RefuseExpired(epoch.Add(3 * year).Unix())
+	check(t, ca.Renew(n.dir, epoch, year))
+	if _, err := n.Reload(); err != nil || n.Agreed().After(epoch) {
+		t.Errorf("the reload gave %v, and the agreed time is %v", err, n.Agreed())
+	}
+}
+
+func TestAClockThatIsBehindLoadsNoExpiredCertificate(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	n := start(t, ca, one, 0, 0)
+	n.RefuseExpired(epoch.Add(year / 2).Unix())
+	check(t, ca.Renew(n.dir, epoch, year/4))
+	if changed, err := n.Reload(); changed || err == nil {
+		t.Errorf("the reload gave %v, %v", changed, err)
+	}
+}
+
 func TestASavedTimeCountsOnlyWholeAndUnderItsCertificate(t *testing.T) {
 	ca := must(NewAuthority(t.TempDir(), "c", epoch))
 	n := start(t, ca, one, 0, 0)

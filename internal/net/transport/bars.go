@@ -34,7 +34,8 @@ type bars struct {
 	mu      sync.Mutex
 	holders []uint64
 	// peers has who is at the other end of each connection, whichever node has dialled it.
-	peers map[io.Closer]*peer
+	peers    map[io.Closer]*peer
+	admitted uint64
 	// reloads counts those that fail the handshakes under way, and droppedCAs those that have ended the trust in a CA. They change under mu.
 	reloads, droppedCAs atomic.Uint64
 	// self says that another node has refused this one.
@@ -104,7 +105,8 @@ func (b *bars) admit(conn net.Conn, who *peer) error {
 	if b.peers == nil {
 		b.peers = map[io.Closer]*peer{}
 	}
-	b.peers[conn] = who
+	b.admitted++
+	b.peers[conn], who.serial = who, b.admitted
 	return nil
 }
 
@@ -120,6 +122,7 @@ type peer struct {
 	holder    uint64
 	chain     []*x509.Certificate
 	reloads   uint64 // the count from before the chain was checked
+	serial    uint64 // grows with each connection that is admitted
 	remote    net.Addr
 	dialledUs bool
 }

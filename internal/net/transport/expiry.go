@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"maps"
@@ -40,7 +39,7 @@ func (n *Network) RefuseExpired(before int64) {
 		n.config.Logger.Error("this node " + own.Expired())
 	}
 	for conn, who := range n.bars.connected() {
-		if (agreed.After(who.end()) || agreed.After(own.Expires())) && own.VerifyPeer(who.chain) != nil {
+		if (agreed.After(security.End(who.chain)) || agreed.After(own.Expires())) && own.VerifyPeer(who.chain) != nil {
 			go conn.Close()
 		}
 	}
@@ -52,10 +51,6 @@ func (b *bars) connected() map[io.Closer]*peer {
 	return maps.Clone(b.peers)
 }
 
-func (p *peer) end() time.Time {
-	return slices.MinFunc(p.chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
-}
-
 // Expired is security.Node's, or "" without TLS.
 func (n *Network) Expired() string {
 	if n.config.TLS == nil {
@@ -64,32 +59,38 @@ func (n *Network) Expired() string {
 	return n.config.TLS.Expired()
 }
 
-// ExpiringSoon names this node and those connected to it whose certificates end within security.WarnWithin of the agreed time, as a reason of the status.
+// ExpiringSoon names this node and those connected to it whose certificates are due for renewal by the agreed time, as a reason of the status.
 func (n *Network) ExpiringSoon() (reasons []string) {
 	own := n.config.TLS
 	if own == nil {
 		return nil
 	}
-	limit := own.Agreed().Add(security.WarnWithin)
-	first, names := limit, map[string]bool{}
-	note := func(name string, end time.Time) {
-		if end.Before(limit) {
-			names[name], first = true, slices.MinFunc([]time.Time{first, end}, time.Time.Compare)
+	agreed, names := own.Agreed(), map[string]bool{}
+	var ends []time.Time
+	note := func(name string, due, end time.Time) {
+		if agreed.After(due) {
+			names[name], ends = true, append(ends, end)
 		}
 	}
-	note(fmt.Sprint("node ", n.config.Self), own.Expires())
+	note(fmt.Sprint("node ", n.config.Self), own.Due(), own.Expires())
+	newest := map[uint64]*peer{} // a connection that a node has closed at its renewal stays listed while it is idle
 	for _, who := range n.bars.connected() {
-		if host, _, _ := net.SplitHostPort(who.remote.String()); who.Server == 0 {
-			note("a gateway at "+host, who.end())
-		} else {
-			note(fmt.Sprint("node ", who.Server), who.end())
+		if other := newest[who.holder]; other == nil || who.serial > other.serial {
+			newest[who.holder] = who
 		}
+	}
+	for _, who := range newest {
+		name := fmt.Sprint("node ", who.Server)
+		if host, _, _ := net.SplitHostPort(who.remote.String()); who.Server == 0 {
+			name = "a gateway at " + host
+		}
+		note(name, security.Due(who.chain), security.End(who.chain))
 	}
 	if len(names) == 0 {
 		return nil
 	}
 	return []string{fmt.Sprintf("the certificates of %s expire soon, from %s UTC on, and are then refused: run `driftproof cert renew`",
-		strings.Join(slices.Sorted(maps.Keys(names)), ", "), first.UTC().Format(time.DateTime))}
+		strings.Join(slices.Sorted(maps.Keys(names)), ", "), slices.MinFunc(ends, time.Time.Compare).UTC().Format(time.DateTime))}
 }
 
 // KeepAgreedTime has a node keep the agreed time in its folder, and go by it from its start. Call it before anything is dialled or served.

@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"crypto/x509"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Nobody reads an idle connection, so one that a node has closed at its renewal can stay listed for long.
+func TestANodeIsDueForRenewalOnlyByItsNewestConnection(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	began, dir := time.Now().Add(-year), t.TempDir()
+	ca, err := security.NewAuthority(t.TempDir(), "c", began)
+	if err != nil {
+		t.Fatal(err)
+	}
+	load := func(id security.Identity, left time.Duration) *security.Node {
+		issueErr := ca.Issue(dir, id, nil, began, year+left)
+		node, err := security.Load(security.FilesIn(dir), id, clock.System{})
+		if err = errors.Join(issueErr, err); err != nil {
+			t.Fatal(err)
+		}
+		return node
+	}
+	n := New(Config{Cluster: "c", Self: 1, TLS: load(security.Identity{Cluster: "c", Server: 1}, year)})
+	defer n.Close()
+	n.RefuseExpired(time.Now().Unix())
+	for _, left := range []time.Duration{time.Hour, year, time.Hour} {
+		id := security.Identity{Cluster: "c", Server: 2}
+		load(id, left)
+		cert, err := security.ReadCertificate(security.FilesIn(dir).Cert)
+		conn, _ := net.Pipe()
+		if err = errors.Join(err, n.bars.admit(conn, &peer{Identity: id, chain: []*x509.Certificate{cert}, remote: conn.RemoteAddr()})); err != nil {
+			t.Fatal(err)
+		}
+		if reasons := n.ExpiringSoon(); (len(reasons) > 0) != (left < year) {
+			t.Errorf("with %v left on the newest connection, the status says %q", left, reasons)
+		}
+	}
+}
