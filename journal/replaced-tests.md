@@ -409,7 +409,7 @@ once another has taken that id and so can overtake it. An id that only one proce
 
 ## A second reading of all changes since daddc1d4
 
-A reader who wrote none of them read every changed or deleted test, check, model and trial. No scenario had been eased, and no seed changed.
+A reader who wrote none of them read every changed or deleted test, check, model and trial, up to d4aeed1d. No scenario had been eased, and no seed changed.
 
 ### Weaker, and mended
 
@@ -426,6 +426,7 @@ A reader who wrote none of them read every changed or deleted test, check, model
 | --- | --- |
 | `--gone 0` | No test takes it from the command to the end any longer, since no kept cluster has a set that changed before version 6. The state's half and the check's half each have a test, and `TestALossIsRefusedWhileAFormerNodeIsDown` covers the way between them for a named node |
 | The simulation's and the audit's producers | They excuse refusals that the product now makes on purpose, and one excuse was widened after two seeds had failed. It needs a shared id, and either a start after 1 or uncompared repeats. A wrong "cannot compare" at the first try would pass. But a resumed producer may not get it, and the checks of what is stored are unchanged |
+| The test of a certificate's last 30 days | It checks more cases, but a certificate of under 120 days now degrades the status later, in its last quarter. Its set-up also changed after rare failures. Those showed that a server whose clock is far ahead can refuse peers whose certificates end a second earlier, and this test no longer meets that |
 
 ### As strict, or stricter
 
@@ -441,7 +442,7 @@ A reader who wrote none of them read every changed or deleted test, check, model
 
 ### The promises and the known issues
 
-The eight promises are unchanged. Three weaker ones on availability were decided: a cluster no longer outlasts its certificates, a reboot waits for a set or a vouch, and service time stands while a leader hears no other running clock.
+The eight promises are unchanged. Three weaker ones on availability were decided: a cluster no longer outlasts its certificates, a reboot of most servers waits for a set or a vouch, and service time stands while a leader hears no other running clock.
 
 | Left the README | Where it went |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Bugs by area and cause
 
-Each file in this folder says how a bug was found, its cause and its fix. This page sorts 859 of them. A newer file may be missing.
+Each file in this folder says how a bug was found, its cause and its fix. This page sorts 861 of them. A newer file may be missing.
 
 **The labels are model-labelled.** A language model gave each bug one area and one cause, from its title and the start of its cause, and no person has checked them.
 Many bugs have several causes, so take the counts as rough. Before you change an area, read its titles.
@@ -20,8 +20,8 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 | One number or name meant two things | 56 | Send each number with the history that it belongs to, since recoveries and deletions use numbers again. |
 | An error or silence passed for an answer | 52 | Keep "unknown" apart from "no": a failed read is no missing file, and a silent node is no empty one. |
 | A fixed time did not fit | 51 | Limit the time without progress, and not the whole, and bound each backoff by the lease that it can cost. |
-| An older release or its data differed | 35 | Try each new rule on old data, beside old programs, and in the middle of an upgrade. |
-| A clock was trusted | 22 | Clocks step, drift and stand still, so take order from the log and time from a majority. |
+| An older release or its data differed | 36 | Try each new rule on old data, beside old programs, and in the middle of an upgrade. |
+| A clock was trusted | 23 | Clocks step, drift and stand still, so take order from the log and time from a majority. |
 | Not traced, or not avoidable | 10 | Keep the logs of a failed run, and call a fault unavoidable only if a sound run has the same inputs. |
 
 ## Areas
@@ -34,10 +34,10 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 | [Reads, feeds and groups](#reads-feeds-and-groups) | 97 | A case was left out (19) |
 | [Inboxes, sources and examples](#inboxes-sources-and-examples) | 66 | State was out of date, or not kept (14) |
 | [Consensus and membership](#consensus-and-membership) | 53 | The wrong signal was watched (17) |
-| [Recovery from old disks](#recovery-from-old-disks) | 89 | State was out of date, or not kept (21) |
+| [Recovery from old disks](#recovery-from-old-disks) | 90 | State was out of date, or not kept (21) |
 | [Storage sets and disk space](#storage-sets-and-disk-space) | 35 | A bound was missing or wrong (11) |
 | [Damage and accepted losses](#damage-and-accepted-losses) | 70 | A case was left out (27) |
-| [Trims, retention and erasure](#trims-retention-and-erasure) | 48 | One number or name meant two things (7) |
+| [Trims, retention and erasure](#trims-retention-and-erasure) | 49 | One number or name meant two things (7) |
 | [The archive](#the-archive) | 57 | A library or another system behaved otherwise (14) |
 | [Backup and restore](#backup-and-restore) | 64 | Something was trusted unchecked (12) |
 | [Security](#security) | 45 | State was out of date, or not kept (19) |
@@ -763,6 +763,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **An older release or its data differed**
 
+- [Copies of data folders from before the upgrade passed for a power cut](copies-from-before-the-upgrade-pass-for-a-power-cut.md)
 - [An old disk did without a server that a leader of b4c77bc had added again](earlier-leader-adds-a-retired-id-again.md)
 - [A history that version 3 had given up could pass without being compared](history-of-version-3-passes-uncompared.md)
 - [A history that version 3 had given up returned at the first start](history-that-version-3-gave-up-returns.md)
@@ -1047,6 +1048,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [Age rules deleted early, even with every clock within the drift bound](age-rules-delete-early-within-the-drift-bound.md)
 - [One fast clock made an age rule delete young events](fast-clock-of-the-leader-deletes-young-events.md)
 - [A fast clock still made an age rule delete a fifth early](fast-clock-still-deletes-a-fifth-early.md)
+- [A leader's clock that kept leaping deleted young events](leaping-clock-of-the-leader-deletes-young-events.md)
 
 ## The archive
 
