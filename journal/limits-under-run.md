@@ -32,3 +32,6 @@ A wrapper script, a nested `run` and three that overlapped all saw the limits, a
 
 While the unit is divided, no process can be started directly in its cgroup. With `Delegate=yes`, systemd starts its control commands in a cgroup of their own.
 If `run` is killed, the unit stays divided until it stops or another `run` in it ends. A limit that is raised while the command runs does not reach it.
+
+The commands of one unit take turns by a lock. The first version locked the unit's folder, which any user can open, so any user could keep `run` from starting.
+The lock is now on a file that only its owner can open, and is taken only in a unit that has limits.

@@ -1,29 +1,19 @@
 package guard
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sys/unix"
-
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // ErrNoCgroup says that a command was not started, since its processes could not all be followed.
 var ErrNoCgroup = errors.New("the command can have no cgroup")
 
-const (
-	// commandCgroup begins the name of a command's cgroup.
-	commandCgroup = "driftproof-run-"
-	// lockTries bounds the wait for a process that was paused with a unit's lock.
-	lockTries = 250
-)
+// commandCgroup begins the name of a command's cgroup.
+const commandCgroup = "driftproof-run-"
 
 // ownCgroup returns the folder of this process's cgroup of version 2.
 func ownCgroup() (string, error) {
@@ -64,17 +54,14 @@ func newCgroup() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var dir string
-	err = locked(unit, func() (err error) {
-		if dir, err = os.MkdirTemp(unit, commandCgroup); err != nil {
-			return err
-		}
-		if _, err := os.Stat(filepath.Join(dir, "cgroup.kill")); err != nil {
-			return err
-		}
+	dir, err := os.MkdirTemp(unit, commandCgroup)
+	if err != nil {
+		return "", err
+	}
+	if _, err = os.Stat(filepath.Join(dir, "cgroup.kill")); err == nil {
 		// A command that changes its user must still be able to read its limits.
-		return errors.Join(os.Chmod(dir, 0o755), showLimits(unit, dir))
-	})
+		err = errors.Join(os.Chmod(dir, 0o755), showLimits(unit, dir))
+	}
 	if err != nil {
 		dropCgroup(dir)
 		return "", err
@@ -86,24 +73,8 @@ func newCgroup() (string, error) {
 func dropCgroup(dir string) {
 	if dir != "" {
 		_ = os.Remove(dir)
-		_ = locked(filepath.Dir(dir), func() error { return restoreUnit(filepath.Dir(dir)) }) // or else the next command's end does
+		_ = restoreUnit(filepath.Dir(dir)) // or else the next command's end does
 	}
-}
-
-// locked keeps the commands of one unit from changing its cgroups at the same time.
-func locked(unit string, change func() error) error {
-	f, err := os.Open(unit)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	for range lockTries {
-		if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			return change()
-		}
-		_ = clock.Sleep(context.Background(), clock.System{}, LookEvery) // a false clock may be frozen
-	}
-	return &fs.PathError{Op: "lock", Path: unit, Err: err}
 }
 
 func joinCgroup(dir string, pid int) error {

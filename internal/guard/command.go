@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -72,6 +73,7 @@ type Command struct {
 	orders   *gob.Encoder
 	deadline clock.Instant
 	done     chan Result
+	missed   atomic.Bool // the guard was killed because the deadline had passed
 	// earlier are the processes that were below this one before the guard, as a shell's `> >(tee)` is.
 	earlier  []process
 	sentinel *sentinel // nil if none could be made
@@ -130,7 +132,7 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 func (c *Command) wait() {
 	var r Result
 	if gob.NewDecoder(c.socket).Decode(&r) != nil {
-		r = Result{GuardDied: true}
+		r = Result{GuardDied: true, Stopped: c.missed.Load()}
 		c.killOrphans()
 	}
 	c.done <- r
@@ -154,6 +156,7 @@ func (c *Command) Signal(sig syscall.Signal) { _ = c.orders.Encode(order{Signal:
 // SetDeadline moves the deadline. Call it every LookEvery, since it also kills a guard that has missed the last one.
 func (c *Command) SetDeadline(deadline clock.Instant) {
 	if c.clock.Boot() >= c.deadline.Add(overdue) {
+		c.missed.Store(true)
 		// While the guard has not been waited for, no other group can get its id.
 		_ = syscall.Kill(-c.guard.Process.Pid, syscall.SIGKILL)
 	} else if deadline.Sub(c.deadline).Abs() >= time.Millisecond {
