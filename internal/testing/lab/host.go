@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/testing/lab/bucket"
 	"github.com/driftproof/driftproof/internal/testing/lab/check"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
@@ -40,6 +41,9 @@ type host struct {
 	record string
 	access access
 	cores  cores
+	// archive is an address, or "" if there is none. bucket is what answers there, unless it is a folder.
+	archive string
+	bucket  *bucket.Bucket
 
 	// processes lists those of every host, so that all hosts choose targets alike.
 	processes []*process
@@ -80,7 +84,6 @@ func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
 }
 
 func (h *host) data() string            { return filepath.Join(h.Dir, "data") }
-func (h *host) archive() string         { return filepath.Join(h.data(), "archive") }
 func (h *host) logs() string            { return filepath.Join(h.Dir, "logs") }
 func (h *host) undo(name string) string { return filepath.Join(h.data(), "undo", name) }
 func (h *host) fleetRecords() string    { return filepath.Join(h.record, rawDir) }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -33,7 +32,7 @@ func (h *host) layOutHere(secure bool) error {
 		return err
 	}
 	h.closers = append(h.closers, cluster)
-	if err := os.MkdirAll(filepath.Join(h.archive(), cluster.ID), 0o700); err != nil {
+	if err := h.openArchive(cluster.ID); err != nil {
 		return err
 	}
 	h.access = access{CAFile: cluster.CAFile, Key: cluster.Key}
@@ -63,11 +62,7 @@ func (h *host) layOutHere(secure bool) error {
 		p := h.add(storageRole, i, h.name)
 		p.door, p.peer, p.dir, p.args = n.Door, n.Peer, n.Dir, n.Command()[1:]
 	}
-	if after := s.History.ArchiveAfter; after.Duration > 0 {
-		for _, p := range h.with(serverRole, storageRole) {
-			p.args = append(p.args, "--archive", h.archive(), "--archive-after", after.String())
-		}
-	}
+	h.useArchive()
 	for i, n := range cluster.Gateways {
 		p := h.add(gatewayRole, i, h.name)
 		p.door, p.args = n.Door, n.Command()[1:]

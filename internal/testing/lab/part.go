@@ -123,8 +123,8 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
 	case s.Cluster.Zones > 0:
 		return errors.New("cluster.zones works only in a run on one machine: across machines, the network has its own distances")
-	case s.History.ArchiveAfter.Duration > 0:
-		return errors.New("history.archive_after works only in a run on one machine")
+	case s.History.HasArchive():
+		return errors.New("an archive, as with history.archive_after or history.bucket_delay, works only in a run on one machine")
 	case s.History.TrimAfter.Duration > 0 && s.Fleet.Shards > check.MostSharedShards:
 		return fmt.Errorf("across machines, history.trim_after works with at most %d shards", check.MostSharedShards)
 	case len(p.Fleet) == 0:

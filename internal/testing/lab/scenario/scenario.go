@@ -62,12 +62,20 @@ type Storage struct {
 	TrimEvery Duration `toml:"trim_every,omitempty"`
 	// EraseAt, if set, is when all that has been trimmed is erased.
 	EraseAt Duration `toml:"erase_at,omitempty"`
-	// ArchiveAfter, if set, is the age at which fully merged runs move to a folder that the servers share.
+	// ArchiveAfter, if set, is the age at which fully merged runs move to the archive, which is a folder that the servers share.
 	ArchiveAfter Duration `toml:"archive_after,omitempty"`
+	// BucketDelay, if set, makes the archive a mock of S3 that takes this long for a request.
+	BucketDelay Duration `toml:"bucket_delay,omitempty"`
 	// WindowBytes and FanIn, if set, make runs small, so that a short scenario takes them through every stage.
 	WindowBytes int `toml:"window_bytes,omitempty"`
 	FanIn       int `toml:"fan_in,omitempty"`
 }
+
+// HasArchive reports whether the cluster has one.
+func (h Storage) HasArchive() bool { return h.ArchiveAfter.Duration > 0 || h.BucketDelay.Duration > 0 }
+
+// KeepLocal returns the age at which runs move to the archive. The default is the product's.
+func (h Storage) KeepLocal() time.Duration { return cmp.Or(h.ArchiveAfter.Duration, time.Hour) }
 
 // Expires reports whether the age rule may delete events before they are read back. It then covers only the pool.
 func (s *Scenario) Expires() bool {

@@ -98,6 +98,7 @@ func (s *Scenario) validateHistory() error {
 		within("history.trim_every", h.TrimEvery.Duration, 0, longest),
 		within("history.erase_at", h.EraseAt.Duration, 0, longest),
 		within("history.archive_after", h.ArchiveAfter.Duration, 0, longest),
+		within("history.bucket_delay", h.BucketDelay.Duration, 0, 10*time.Second),
 		within("history.window_bytes", cmp.Or(h.WindowBytes, 64<<20), 16<<10, 64<<20),
 		within("history.fan_in", cmp.Or(h.FanIn, 2), 2, 16),
 	}
