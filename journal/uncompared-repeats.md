@@ -33,8 +33,28 @@ that number takes that checksum for its own, and needs no further rule. A call t
 
 ## Before version 7
 
-The door refuses nothing for want of a comparison until the upgrade is finished, since it cannot compare a retry without a mark, and failovers are common just then. It does set `uncompared`.
+Until the upgrade is finished, the door refuses nothing for want of a comparison unless the request has `replay`, since it cannot compare a retry without a mark, and failovers are common just then. It does set `uncompared`.
+At first it made that exception for all callers, and left `uncompared` false where no comparison could ever come. That [lost events](bugs/clients-confirm-uncompared-repeats-during-the-upgrade.md).
 A producer with no running checksum, which published before version 6, has repeats confirmed when they reach its latest event. Version 7 [doubts such a producer](bugs/events-that-were-lost-before-version-6-pass-for-repeats.md), unless its id was issued.
 
 A Go producer that resumes such an id has many publishes on their way, so the last one's checksum would not cover its retry, and a failover would stop it.
 It therefore begins a running checksum of its own, which the inbox takes over at version 7.
+
+## At a door of 0.6.0
+
+Such a door does not say whether it has compared a repeat. We had guessed that the order of the upgrade steps would keep new clients away from it.
+`uncompared` is now optional, so that a client can tell "no" from silence.
+
+| What a client does with silence about repeats | Result |
+| --- | --- |
+| It leaves them unconfirmed | A healthy producer fails whenever an answer is lost, as happens in a rolling upgrade |
+| It waits for a newer door | The same producer stalls |
+| It takes numbers from before its opening for uncompared | It misses another process that has published since |
+| It asks for the inbox's mark, and compares that with its own | One rule, but it fails a healthy retry under an id with no running checksum |
+| **It asks for the next number, since the door has compared the repeats if they end there** | Chosen. It costs one call for each answer with repeats, and only at such a door |
+
+That holds only for a sender that knows its running checksum. One that starts midway is refused when it opens at such a door. If it comes to one later, it needs the inbox's mark, or it stops.
+By then the door may have stored the new events of that one call, behind repeats that nobody compared. The caller gets a conflict for all of them.
+
+A retry without a mark stays refused if its call was stored before version 7, or began with repeats. In the first case nothing is left to compare it with.
+In the second, the publish's head would have to carry the call's start, which is a change of format for a fault that loses nothing.

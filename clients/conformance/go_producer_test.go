@@ -15,7 +15,7 @@ func (d *goDriver) publishOrClose(ctx context.Context, client *driftproof.Client
 	producer := d.producer.Load()
 	switch c.Op {
 	case "producer":
-		producer, err = client.NewProducer(ctx, c.Pool, driftproof.ProducerOptions{ID: c.Shard})
+		producer, err = client.NewProducer(ctx, c.Pool, driftproof.ProducerOptions{ID: c.Shard, First: uint64(c.From)})
 		d.producer.Store(producer)
 	case "publish":
 		var messages []driftproof.Message

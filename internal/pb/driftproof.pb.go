@@ -2678,8 +2678,8 @@ type PublishResponse struct {
 	// For the producer's next call. It is empty before cluster version 6.
 	Mark string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The inbox has these numbers, but compares their events only when a later call reaches its latest. Until an answer
-	// comes without this, they are not confirmed.
-	Uncompared    bool `protobuf:"varint,5,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// has this false, they are not confirmed. A door of 0.6.0 never sets it, and so says nothing of its repeats.
+	Uncompared    *bool `protobuf:"varint,5,opt,name=uncompared,proto3,oneof" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2743,8 +2743,8 @@ func (x *PublishResponse) GetMark() string {
 }
 
 func (x *PublishResponse) GetUncompared() bool {
-	if x != nil {
-		return x.Uncompared
+	if x != nil && x.Uncompared != nil {
+		return *x.Uncompared
 	}
 	return false
 }
@@ -6961,15 +6961,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04mark\x18\x06 \x01(\tR\x04mark\x12\"\n" +
 	"\rat_least_once\x18\a \x01(\bR\vatLeastOnce\x12\x16\n" +
-	"\x06replay\x18\b \x01(\bR\x06replay\"\x91\x01\n" +
+	"\x06replay\x18\b \x01(\bR\x06replay\"\xa5\x01\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
 	"\brepeated\x18\x03 \x01(\rR\brepeated\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\tR\x04mark\x12\x1e\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\x12#\n" +
 	"\n" +
-	"uncompared\x18\x05 \x01(\bR\n" +
-	"uncompared\"\x0e\n" +
+	"uncompared\x18\x05 \x01(\bH\x00R\n" +
+	"uncompared\x88\x01\x01B\r\n" +
+	"\v_uncompared\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xf4\x02\n" +
@@ -7651,6 +7652,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[29].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[39].OneofWrappers = []any{
 		(*SeekRequest_Start)(nil),
 		(*SeekRequest_SinceUnixMs)(nil),

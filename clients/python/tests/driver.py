@@ -236,7 +236,8 @@ class Driver:
                 client = await self.client()
                 await client.consume(c["pool"], lambda s: self.handle_share(s, c), stop=self.stop)
             case "producer":
-                self.producer = await (await self.client()).producer(c["pool"], id=shard or None)
+                client = await self.client()
+                self.producer = await client.producer(c["pool"], id=shard or None, first=c.get("from") or None)
             case "publish":
                 await self.producer.publish(*events)
             case "produce":

@@ -47,6 +47,8 @@ export class Producer {
   readonly id: string;
   readonly #all: Producers;
   readonly #inbox: string;
+  /** It began among the stored numbers, so its mark may not stand for the earlier events. */
+  readonly #midway: boolean;
   /** The inbox has the numbers from `stored` up to this, and has yet to compare their events. */
   #sent: number;
   readonly #unsent: Batch[] = [];
@@ -66,6 +68,8 @@ export class Producer {
     this.#mark = found.mark;
     this.#inbox = inbox;
     this.#next = this.#sent = this.#stored = first;
+    this.#midway = first > 1 && first < found.next;
+    if (this.#midway && found.uncompared === undefined) throw this.#cannotCompare();
   }
 
   /** The number that the next event is given. These numbers are the producer's own, and not a partition's. */
@@ -166,15 +170,29 @@ export class Producer {
     };
     const began = performance.now();
     const reply = await this.#call((service, options) => service.publish(request, options), size);
+    const pending = reply.uncompared ?? (reply.repeated > 0 && (await this.#isUncompared(reply)));
     this.#mark = reply.mark;
     this.#sent += events.length;
-    if (!reply.uncompared) this.#stored = this.#sent;
-    settings.unreported.noteRepeats(this, reply.uncompared);
+    if (!pending) this.#stored = this.#sent;
+    settings.unreported.noteRepeats(this, pending);
     this.#size -= size;
     this.#all.confirmedAt = performance.now();
     const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);
     this.#joined = Math.max(LEAST_JOINED, Math.min(most, fitting));
     this.#answered.notify();
+  }
+
+  /** A door of 0.6.0 does not say. It has compared repeats if they reach the latest event, by a whole mark. */
+  async #isUncompared(reply: PublishResponse): Promise<boolean> {
+    const find = { inbox: this.#inbox, producer: this.id };
+    const latest = await this.#call((service, options) => service.publish(find, options), 0);
+    if (this.#midway && latest.mark !== reply.mark) throw this.#cannotCompare();
+    return latest.next !== reply.next;
+  }
+
+  #cannotCompare(): DriftproofError {
+    const message = `a door of 0.6.0 cannot compare the repeats of the producer "${this.id}": start at 1, or resume`;
+    return new DriftproofError("conflict", message);
   }
 
   /** One large `send` shows no progress until it has arrived, so a close gives its first try more time. */

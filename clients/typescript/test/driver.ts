@@ -227,7 +227,7 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
     await (await connect()).consume(c.pool, (share) => handleShare(share, c), { signal: stop.signal });
   },
   async producer(c): Promise<undefined> {
-    producer = await (await connect()).producer(c.pool, { id: c.shard || undefined });
+    producer = await (await connect()).producer(c.pool, { id: c.shard || undefined, first: c.from || undefined });
   },
   async publish(c): Promise<undefined> {
     await producer.publish(c.events ?? []);

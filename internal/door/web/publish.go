@@ -133,22 +133,22 @@ type published struct {
 }
 
 func (p published) response(id string) *pb.PublishResponse {
-	return &pb.PublishResponse{Producer: id, Next: p.Number, Mark: p.String(), Repeated: uint32(p.repeated), Uncompared: p.uncompared}
+	return &pb.PublishResponse{Producer: id, Next: p.Number, Mark: p.String(), Repeated: uint32(p.repeated), Uncompared: &p.uncompared}
 }
 
-// skip passes those of the messages that the inbox has. Before version 7 it refuses none for want of a comparison, since
-// no retry without a mark can have one then, and the clients of 0.6.0 cannot ask for a replay.
+// skip passes those of the messages that the inbox has. Before version 7 it only tells a caller without `replay` that
+// they are not compared, since no retry without a mark can be then, and the clients of 0.6.0 cannot ask for a replay.
 func skip(in *pb.Inbox, id inbox.Producer, from inbox.Mark, messages []wire.Message, replay bool) (published, error) {
 	to, err := inbox.Skip(in, id, from, messages)
 	if err != nil {
 		return published{}, err
 	}
 	compared, err := inbox.Compared(in, from, to)
-	p := published{to, int(to.Number - from.Number), !compared && err == nil}
+	p := published{to, int(to.Number - from.Number), !compared}
 	switch {
-	case in.GetLastPublish() == 0:
+	case !replay && in.GetLastPublish() == 0:
 		return p, nil
-	case p.uncompared && !replay:
+	case !replay && !compared && err == nil:
 		return p, pb.Errorf(pb.Code_CODE_CONFLICT, "the inbox has this producer's numbers below %d already, and compares their events only together: "+
 			"go on from %[1]d, or send them all with `replay`, as the clients do from 0.7.0 on, or give new events a new id", in.GetNext())
 	}
@@ -180,7 +180,8 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 		status, err := s.door.Publish(ctx, keyOf(ctx), coded)
 		switch {
 		case err != nil || status == wire.Stored:
-			return published{Mark: after, repeated: at.repeated}, err
+			at.Mark = after
+			return at, err
 		case pause > lastPublishPause || clock.Sleep(ctx, s.clock, pause) != nil:
 			return at, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the publish was pushed back (%v): send it again unchanged", status)
 		case !status.IsPushBack(): // a repeat too, which apply compares only in part

@@ -7,37 +7,17 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/releases"
 )
 
-const (
-	// earlierRelease is the commit of the release from which the upgrade is rolling.
-	earlierRelease = "daddc1d4"
-	// nextRelease is the name that the tests give to a build of this checkout.
-	nextRelease = "v9.9.9"
-	checkout    = "../../.."
-)
+// nextRelease is the name that the tests give to a build of this checkout.
+const nextRelease = "v9.9.9"
 
-// buildEarlierRelease returns the path of that release's own program. It needs the repository's history.
-func buildEarlierRelease(t *testing.T) string {
-	source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
-	succeeds(t, exec.Command("git", "-C", checkout, "archive", "--output", archive, earlierRelease))
-	succeeds(t, exec.Command("tar", "-x", "-f", archive, "-C", source))
-	return buildRelease(t, source, earlierRelease)
-}
-
-func buildNextRelease(t *testing.T) string { return buildRelease(t, checkout, nextRelease) }
-
-func buildRelease(t *testing.T, source, name string) string {
-	program := filepath.Join(t.TempDir(), "driftproof")
-	succeeds(t, exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", program,
-		"-ldflags", "-X github.com/driftproof/driftproof/internal/version.release="+name, "./cmd/driftproof"))
-	return program
-}
+func buildNextRelease(t *testing.T) string { return releases.Build(t, "../../..", nextRelease) }
 
 // startWithProgram starts a secure cluster that the program itself has founded. args are for its servers and storage nodes.
 func startWithProgram(t *testing.T, program string, config local.Config, args ...string) cluster {

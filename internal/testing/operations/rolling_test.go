@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/releases"
 )
 
 func upgradeSection(t *testing.T) string {
@@ -217,7 +218,7 @@ func (r *rollout) refusesOldRelease(n *local.Node, what string, emptied bool) {
 // With -v the test prints the longest wait of an append in each stage.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	earlier, next := buildEarlierRelease(t), buildNextRelease(t)
+	earlier, next := releases.Earlier(t), buildNextRelease(t)
 	eachNode, atEnd := upgradeSteps(t)
 	checkStepsNameNewSettings(t, earlier, next)
 	r := &rollout{earlier: earlier, next: next, archive: filepath.Join(t.TempDir(), "archive")}

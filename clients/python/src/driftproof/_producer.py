@@ -48,6 +48,9 @@ class Producer:
     def __init__(self, producers: "Producers", inbox: str, found: pb.PublishResponse, first: int) -> None:
         self.id, self.next, self.stored = found.producer, first, first
         self._sent = first  # the inbox has the numbers from `stored` up to this, and has yet to compare their events
+        self._midway = 1 < first < found.next  # so its mark may not stand for the earlier events
+        if self._midway and not found.HasField("uncompared"):
+            raise self._cannot_compare()
         self._all, self._inbox, self._turn, self._report = producers, inbox, loops_slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
@@ -181,15 +184,31 @@ class Producer:
         )
         put_events(request, events)
         reply = await self._call(request, size)
+        pending = await self._is_uncompared(reply)
         self._sent, self._mark = reply.next, reply.mark
-        if not reply.uncompared:
+        if not pending:
             self.stored = self._sent
-        self._all.unreported.note_repeats(self._report, self.id, reply.uncompared)
+        self._all.unreported.note_repeats(self._report, self.id, pending)
         self._size -= size
         self._all.confirmed_at = now()
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
         self._answered.fire()
         self._note_busy()
+
+    async def _is_uncompared(self, reply: pb.PublishResponse) -> bool:
+        """A door of 0.6.0 does not say. It has compared repeats if they reach the latest event, by a whole mark."""
+        if reply.HasField("uncompared") or not reply.repeated:
+            return reply.uncompared
+        find = pb.PublishRequest(inbox=self._inbox, producer=self.id)
+        latest = await self._all.doors.call("Publish", find, pb.PublishResponse)
+        if self._midway and latest.mark != reply.mark:
+            raise self._cannot_compare()
+        return latest.next != reply.next
+
+    def _cannot_compare(self) -> ConflictError:
+        return ConflictError(
+            f"a door of 0.6.0 cannot compare the repeats of the producer {self.id!r}: start at 1, or resume"
+        )
 
     async def _call(self, request: pb.PublishRequest, size: int) -> pb.PublishResponse:
         """One large `send` shows no progress until it has arrived, so a close gives its first try more time."""

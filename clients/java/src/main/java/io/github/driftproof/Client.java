@@ -192,7 +192,7 @@ public final class Client implements AutoCloseable {
         .setProducer(found.getProducer())
         .setMark(found.getMark())
         .setNumber(firstOrZero == 0 ? found.getNext() : firstOrZero);
-    return new Producer(loop, found.getProducer(), parts.publisher(request.build()));
+    return new Producer(loop, found.getProducer(), parts.publisher(request.build(), found));
   }
 
   /** Reads all the events that a stream has kept. */

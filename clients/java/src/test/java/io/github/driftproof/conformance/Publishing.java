@@ -19,7 +19,7 @@ final class Publishing {
           producer =
               command.shard.isEmpty()
                   ? client.producer(command.pool)
-                  : client.producer(command.pool, command.shard, 1);
+                  : client.producer(command.pool, command.shard, Math.max(command.from, 1));
       case "publish" -> producer.publish(command.messages());
       case "produce" -> produce(command);
       case "flush_producer" -> reply.put("next", producer.flush());

@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.session;
 
 import io.github.driftproof.DriftproofException;
+import io.github.driftproof.ErrorCode;
 import io.github.driftproof.Message;
 import io.github.driftproof.internal.core.Checks;
 import io.github.driftproof.internal.core.Entry;
@@ -65,6 +66,9 @@ public final class Publisher {
   private final Deque<Batch> unsent = new ArrayDeque<>();
   private final Deque<Wait> waits = new ArrayDeque<>();
 
+  /** It began among the stored numbers, so its mark may not stand for the earlier events. */
+  private final boolean midway;
+
   /** The inbox has the numbers from {@code stored} up to this, and has yet to compare them. */
   private long sent;
 
@@ -76,10 +80,17 @@ public final class Publisher {
   private DriftproofException failure;
   private double uploadingUntil = Double.NEGATIVE_INFINITY;
 
-  /** Takes a request with the inbox, the producer, its first number and its mark. */
-  Publisher(Setup setup, Publishers all, PublishRequest from) {
+  /**
+   * Takes a request with the inbox, the producer, its first number and its mark, and what the inbox
+   * has said of the producer.
+   */
+  Publisher(Setup setup, Publishers all, PublishRequest from, PublishResponse found) {
     this.all = all;
     this.from = from;
+    midway = from.getNumber() > 1 && from.getNumber() < found.getNext();
+    if (midway && !found.hasUncompared()) {
+      throw cannotCompare();
+    }
     doors = setup.doors();
     loop = setup.loop();
     lease = setup.lease();
@@ -218,7 +229,9 @@ public final class Publisher {
     Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
     loop.when(
         loop.<PublishResponse>submit(
-            Loop.DIRECT, (scope, done) -> call(scope, request.build(), call.size, done)),
+            Loop.DIRECT,
+            (scope, done) ->
+                call(scope, request.build(), call.size, reply -> complete(scope, reply, done))),
         (reply, refusal) -> {
           if (refusal == null) {
             double fitting = call.size * lease / 4 / (Loop.now() - began);
@@ -232,6 +245,36 @@ public final class Publisher {
           noteIfIdle();
           tell();
         });
+  }
+
+  /**
+   * Fills in {@code uncompared} for a door of 0.6.0. That has compared repeats if they reach the
+   * latest event, by a whole mark.
+   */
+  private void complete(Scope scope, PublishResponse reply, Consumer<PublishResponse> done) {
+    if (reply.hasUncompared() || reply.getRepeated() == 0) {
+      done.accept(reply);
+      return;
+    }
+    doors.call(
+        scope,
+        Rpc.PUBLISH,
+        from.toBuilder().clearNumber().clearMark().build(),
+        latest -> {
+          if (midway && !latest.getMark().equals(reply.getMark())) {
+            scope.fail(cannotCompare());
+          } else {
+            done.accept(
+                reply.toBuilder().setUncompared(latest.getNext() != reply.getNext()).build());
+          }
+        });
+  }
+
+  private DriftproofException cannotCompare() {
+    return Errors.of(
+        ErrorCode.CONFLICT,
+        "a door of 0.6.0 cannot compare the repeats of the producer \"%s\": start at 1, or resume",
+        from.getProducer());
   }
 
   /**

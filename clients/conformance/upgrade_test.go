@@ -1,0 +1,107 @@
+//go:build integration
+
+package conformance
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/releases"
+)
+
+func init() {
+	rule := rules[0]
+	rule.name, rule.options, rule.check = "NoUpgradeConfirmsARepeatThatIsNotCompared", single, noUpgradeConfirmsARepeatThatIsNotCompared
+	rules = append(rules, rule)
+}
+
+func noUpgradeConfirmsARepeatThatIsNotCompared(w *world) {
+	earlier := releases.Earlier(w.T)
+	ctx, cancel := context.WithTimeout(w.Context(), 2*time.Minute) // the build may have used up the rule's time
+	defer cancel()
+	w.ctx = ctx
+	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, Gateways: 1})
+	w.must(err)
+	w.Cleanup(func() { _ = cluster.Close() })
+	server, gateway := cluster.Servers[0], cluster.Gateways[0]
+	w.must(os.RemoveAll(server.Dir))
+	w.must(exec.Command(earlier, "found", "--cluster", cluster.ID, "--id", "1", "--dir", server.Dir, "--member", "1="+server.Peer+","+server.Door).Run())
+	server.Program, gateway.Program = earlier, earlier
+	w.must(cluster.Start(w.ctx))
+	w.client, err = driftproof.Dial(w.ctx, driftproof.Config{Addrs: []string{server.Door}, NoDiscovery: true})
+	w.must(err)
+	w.Cleanup(func() { _ = w.client.Close() })
+	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: "arrivals", Partitions: 1}))
+
+	w.part("AtAnEarlierDoor", func(w *world) { w.repeatEvents("before", gateway.Door, gateway.Door) })
+	server.Kill()
+	server.Program = ""
+	w.must(server.Start(w.ctx))
+	w.part("AtBothDoors", func(w *world) { w.repeatEvents("during", server.Door, gateway.Door) })
+	w.part("BeforeTheFinish", func(w *world) { w.repeatEvents("after", server.Door, server.Door) })
+}
+
+// repeatEvents stores 22 events under an id, and then sends those and others under it again.
+func (w *world) repeatEvents(id, openAt, sendAt string) {
+	proxied, before := newNetwork(w.T, []string{openAt}), len(w.text("arrivals/0"))
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+proxied.addrs[0])
+	events := func(letters string) []string {
+		return strings.Split(strings.ReplaceAll(letters, "#", "0123456789ABCDEF"), "") // the inbox compares 16 one by one
+	}
+	moveTo := func(door string) {
+		if openAt != sendAt {
+			proxied.moved.Store(&[]string{door})
+			proxied.reset()
+		}
+	}
+	open := func(first driftproof.Seq) (failure string) {
+		moveTo(openAt)
+		defer moveTo(sendAt)
+		return d.start(command{Op: "producer", Pool: "arrivals", Shard: id, From: first}).outcome().Error
+	}
+	w.equal("the open", open(1), "")
+	d.publish(events("#ab")...).succeeds()
+	proxied.hold(replies)
+	retried := d.publish(events("cdef")...)
+	w.await("the call is stored", func() bool { return len(w.text("arrivals/0")) == before+22 })
+	proxied.reset()
+	retried.succeeds()
+
+	for _, run := range []struct {
+		first       driftproof.Seq
+		calls, want string
+	}{
+		{1, "#aX", "[conflict]"},
+		{1, "#ab cdef", "[conflict ]"},
+		{1, "#aX cdef", "[conflict conflict]"},
+		{18, "XY", "[conflict]"},
+		{18, "XYdef Z", "[conflict conflict]"},
+		{18, "XYdefZ", "[conflict]"},
+		{1, "#abcdefg", "[]"},
+		{24, "h", "[]"},
+	} {
+		if run.calls == "XYdefZ" && openAt != sendAt {
+			continue // the earlier door stores Z before the client can know which door it has
+		}
+		var outcomes []string
+		failure := open(run.first)
+		for letters := range strings.FieldsSeq(run.calls) {
+			outcome := failure
+			if failure == "" {
+				outcome = d.publish(events(letters)...).outcome().Error
+			}
+			outcomes = append(outcomes, outcome)
+		}
+		if got := fmt.Sprint(outcomes); got != run.want {
+			w.Errorf("%q from number %d gave %s, want %s", run.calls, run.first, got, run.want)
+		}
+	}
+	w.equal("the inbox", w.text("arrivals/0")[before:], events("#abcdefgh"))
+	w.equal("the close", d.start(command{Op: "close"}).outcome().Error, "conflict")
+}
