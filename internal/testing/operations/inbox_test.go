@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
@@ -121,6 +122,19 @@ func TestADoorConfirmsOnlyRepeatsThatItHasCompared(t *testing.T) {
 		publish(18, "bcdef", `, "replay": true, "mark": "`+answer.Mark+`"`, want)
 	}
 	publish(23, "g", "", `"next":"24"`, `"repeated":0`)
+}
+
+func TestKnownBugARetryWithoutAMarkIsRefusedIfItBeganWithRepeats(t *testing.T) {
+	c := start(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	publish := func(number, count int, want ...string) string {
+		events, _ := json.Marshal(bytes.Split(bytes.Repeat([]byte("x"), count), nil))
+		return c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": "log", "number": %d, "events": %s}`, number, events), want...)
+	}
+	publish(1, 20, `"next":"21"`)
+	publish(21, 5, `"next":"26"`)
+	publish(21, 10, `"next":"31"`, `"repeated":5`)
+	knownbug.Expect(t, strings.Contains(publish(21, 10), "go on from 31"), "the last call gets a conflict when it is sent again")
 }
 
 func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {
