@@ -67,3 +67,8 @@ share a value, the worst result is that an idle connection is closed. A gRPC tha
 
 This replaces Python's probe for [forgotten connections](bugs/python-waits-on-a-connection-that-its-door-has-forgotten.md), which are now noticed after 9 s and not 4.
 **It works only on Linux.** Elsewhere gRPC's minute remains, for silent and slow connections alike.
+
+## A door that is cut off and has only the events
+
+Behind a balancer, the probe of the connection for events took any answer for a good one, also "I have no leader". When a gateway was revoked or cut off, 11 of 50 Java, Python and TypeScript workers behind a balancer of four therefore waited 10 s,
+which is the door's own limit. Release 0.6.0 did the same. That probe is now repeated until the door has a leader, under the limit that a silent door already had, and the append takes 3 s.

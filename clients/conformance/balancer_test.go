@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
 // reconnectPast has a holder lose its connections, and its address lead elsewhere for a while, as a load balancer's may.
@@ -45,6 +46,7 @@ func aHungDoorThatHasOnlyTheAppendsIsLeft(w *world) {
 	began := time.Now()
 	d.append("dock", "", "b").succeeds()
 	w.equal("it was quicker than a keepalive", time.Since(began) < 9*time.Second, true)
+	w.part("CutOff", aCutOffDoorThatHasOnlyTheAppendsIsLeft)
 }
 
 // A roundRobin balancer leads to one door. Once that has a hung peer, it gives its connections to each in turn.
@@ -128,4 +130,20 @@ func aForgottenConnectionIsNoticed(w *world) {
 	following.succeeds()
 	w.Logf("the last event took %v", time.Since(began))
 	w.equal("it was quicker than the limit on a ping", time.Since(began) < 15*time.Second, true)
+}
+
+// The door answers probes, and holds each append for 10 s in the hope of a leader.
+func aCutOffDoorThatHasOnlyTheAppendsIsLeft(w *world) {
+	cluster, controls := w.processes(2)
+	balancer := newNetwork(w.T, []string{cluster.Gateways[0].Door})
+	d := w.driver(longLease, "DRIVER_NO_UDP=1", "DRIFTPROOF_EXPECT_CLUSTER=", "DRIFTPROOF_ADDR="+balancer.addrs[0])
+	d.acquire("dock")
+	balancer.moved.Store(&[]string{cluster.Gateways[1].Door})
+	d.append("dock", "", "a").succeeds()
+	balancer.moved.Store(nil)
+	controls[1].SetNetwork(fault.Network{CutOut: fault.Servers, CutIn: fault.Servers})
+	began := time.Now()
+	d.append("dock", "", "b").succeeds()
+	w.Logf("the append took %v", time.Since(began))
+	w.equal("it was quicker than the door's own limit", time.Since(began) < 9*time.Second, true)
 }

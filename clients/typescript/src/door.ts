@@ -23,7 +23,7 @@ const LEAST_SPARE_GAP_MS = 1000;
 const MOST_SPARE_GAP_MS = 4000;
 
 /** Each kind of traffic has a connection of its own, so that renewals never wait behind events. */
-type Traffic = "sessions" | "appends" | "reads";
+export type Traffic = "sessions" | "appends" | "reads";
 
 export type Health = "well" | "leaderless" | "dead";
 

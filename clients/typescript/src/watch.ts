@@ -1,6 +1,6 @@
 import { Backoff, FIRST_BACKOFF_MS, LONGEST_BACKOFF_MS } from "./backoff.js";
 import type { Directory } from "./directory.js";
-import { Door, type Health } from "./door.js";
+import { Door, type Health, type Traffic } from "./door.js";
 import { closed } from "./errors.js";
 import { Ranking, Tier } from "./ranking.js";
 import { Condition, jitter, onAbort, pause, sharedController, unlessAborted, within } from "./waiting.js";
@@ -286,11 +286,18 @@ export class Watch {
   }
 
   /** Probes the connections that lead to other doors. On a slow link that waits behind their events. */
-  async #crossCheck({ door }: Stay): Promise<void> {
+  async #crossCheck({ door }: Stay, signal: AbortSignal): Promise<void> {
     const last = this.#failedCrossCheck;
     const doubledMs = performance.now() - last.at < CROSS_CHECK_MEMORY_MS ? 2 * last.limitMs : 0;
     const limitMs = Math.max(STUCK_AFTER_MS + LEAST_PATIENCE_MS, doubledMs);
-    const probes = Promise.all(door.splitOff().map((traffic) => door.probe(traffic)));
+    const probeUntilLed = async (traffic: Traffic) => {
+      for (;;) {
+        const health = await door.probe(traffic);
+        if (health !== "leaderless" || signal.aborted) return health;
+        await pause(LEAST_PATIENCE_MS, signal); // that door may be cut off
+      }
+    };
+    const probes = Promise.all(door.splitOff().map(probeUntilLed));
     if (!(await within(limitMs, probes))) {
       this.#failedCrossCheck = { limitMs, at: performance.now() };
       this.stuck(door, "cross-check");

@@ -216,7 +216,11 @@ class Watch:
 
         timer = asyncio.get_running_loop().call_later(limit, give_up)
         try:
-            if await door.probe(bulk=True) is not Health.DEAD:
+            health = await door.probe(bulk=True)
+            while health is Health.LEADERLESS:  # that door may be cut off
+                await asyncio.sleep(_LEAST_PATIENCE)
+                health = await door.probe(bulk=True)
+            if health is Health.WELL:
                 self.succeeded(door, "cross-check")
         finally:
             timer.cancel()

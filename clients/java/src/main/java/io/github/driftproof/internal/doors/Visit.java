@@ -259,13 +259,22 @@ public final class Visit {
           patience.crossCheckFailed(limit, Loop.now());
           stuck(kind);
         });
+    probeUntilLed(checking, kind);
+  }
+
+  /** The door behind the connection for events may be cut off, and then says it has no leader. */
+  private void probeUntilLed(Scope checking, String kind) {
     door.probe(
         checking,
         true,
         found -> {
+          if (found == Health.LEADERLESS) {
+            checking.after(Patience.LEAST, () -> probeUntilLed(checking, kind));
+            return;
+          }
           checking.cancel();
           crossChecking = false;
-          if (found != Health.DEAD) {
+          if (found == Health.WELL) {
             succeeded(kind);
           }
         });
