@@ -115,6 +115,7 @@ func advice(err error) string {
 		return "\nGive a valid key with --key-file or DRIFTPROOF_KEY."
 	case errors.Is(err, driftproof.ErrDenied) && !strings.Contains(err.Error(), "`driftproof "): // or it has its own advice
 		return "\nAn admin can make a key that does with `driftproof key create`."
+	case dialling && strings.Contains(err.Error(), "`driftproof cert renew`"): // it has its own advice
 	case dialling && unreachable(err):
 		return "\nA cluster with TLS also needs --ca, and one without refuses it."
 	case errors.Is(err, errTimeout), errors.Is(err, driftproof.ErrUnavailable):

@@ -2,6 +2,7 @@ package dial
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -107,16 +108,18 @@ func (fs failures) summary() error {
 			return refusal
 		}
 	}
-	starting := true
+	starting, advice := true, "start one with `driftproof dev`, or set DRIFTPROOF_ADDR to its address"
 	for _, addr := range slices.Sorted(maps.Keys(fs)) {
 		err := fs[addr]
 		if errors.Is(err, ErrCleartextKey) {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%s: %v", addr, err)
 		}
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			advice = "correct any wrong clock, and if this machine's is right, give the nodes new certificates with `driftproof cert renew`"
+		}
 		starting = starting && (errors.Is(err, syscall.ECONNREFUSED) || pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && !pb.IsDoorFull(err))
 	}
-	err := pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-		"cannot reach a Driftproof cluster (%v); start one with `driftproof dev`, or set DRIFTPROOF_ADDR to its address", fs)
+	err := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "cannot reach a Driftproof cluster (%v); %s", fs, advice)
 	if starting {
 		return NotUpError{err}
 	}
