@@ -54,7 +54,7 @@ func TestCoresAreHeldAndTaken(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = h.tidy(false, false, false) }()
-	if err := h.layOutHere(false); err != nil {
+	if err := h.layOutHere(t.Context(), false); err != nil {
 		t.Fatal(err)
 	}
 	if err := h.run(t.Context()); err != nil || len(h.allCrashes()) > 0 {

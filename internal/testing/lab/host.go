@@ -35,6 +35,8 @@ type host struct {
 	scenario *scenario.Scenario
 	name     string
 	began    time.Time
+	// founded is before the first start of any node. It is set only in a run on one machine.
+	founded time.Time
 	// memory is a folder in memory, for control files and witnesses.
 	memory string
 	// record holds the journal, and in fleetRecords what the fleet writes.

@@ -61,7 +61,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 		failed := ctx.Err() == nil && (err != nil || r.ExitCode() != 0)
 		err = errors.Join(err, h.tidy(o.Keep, failed, r != nil && (len(r.Violations) > 0 || r.HealthyLeasesLost > 0)))
 	}()
-	if err := h.layOutHere(o.TLS); err != nil {
+	if err := h.layOutHere(ctx, o.TLS); err != nil {
 		return nil, err
 	}
 	if err := h.run(ctx); err != nil {

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -23,16 +24,12 @@ const maxConnections = 19_000
 const maxHostMachines = 9000
 
 // layOutHere founds a cluster on loopback, and makes every process this host's.
-func (h *host) layOutHere(secure bool) error {
+func (h *host) layOutHere(ctx context.Context, secure bool) error {
 	s := h.scenario
-	cluster, err := local.Open(local.Config{
+	cluster, err := h.found(ctx, local.Config{
 		Dir: h.data(), Servers: s.Cluster.Servers, Gateways: s.Gateways(), StorageSets: s.Cluster.StorageSets, SetSize: s.Cluster.SetSize, Secure: secure,
 	})
 	if err != nil {
-		return err
-	}
-	h.closers = append(h.closers, cluster)
-	if err := h.openArchive(cluster.ID); err != nil {
 		return err
 	}
 	h.access = access{CAFile: cluster.CAFile, Key: cluster.Key}

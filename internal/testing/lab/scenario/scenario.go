@@ -66,6 +66,9 @@ type Storage struct {
 	ArchiveAfter Duration `toml:"archive_after,omitempty"`
 	// BucketDelay, if set, makes the archive a mock of S3 that takes this long for a request.
 	BucketDelay Duration `toml:"bucket_delay,omitempty"`
+	// Past, if set, is how much made-up history the cluster starts with. It has as many runs as PastRate events a second leave.
+	Past     Duration `toml:"past,omitempty"`
+	PastRate float64  `toml:"past_rate,omitempty"`
 	// WindowBytes and FanIn, if set, make runs small, so that a short scenario takes them through every stage.
 	WindowBytes int `toml:"window_bytes,omitempty"`
 	FanIn       int `toml:"fan_in,omitempty"`

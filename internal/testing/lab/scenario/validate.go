@@ -90,7 +90,7 @@ func (s *Scenario) validate() error {
 }
 
 func (s *Scenario) validateHistory() error {
-	const longest = 1000 * time.Hour
+	const longest = 10 * 8760 * time.Hour
 	h := &s.History
 	errs := []error{
 		within("history.trim_after", cmp.Or(h.TrimAfter.Duration, time.Second), time.Second, longest),
@@ -99,8 +99,18 @@ func (s *Scenario) validateHistory() error {
 		within("history.erase_at", h.EraseAt.Duration, 0, longest),
 		within("history.archive_after", h.ArchiveAfter.Duration, 0, longest),
 		within("history.bucket_delay", h.BucketDelay.Duration, 0, 10*time.Second),
+		within("history.past", h.Past.Duration, 0, longest),
+		within("history.past_rate", h.PastRate, 0, maxRate),
 		within("history.window_bytes", cmp.Or(h.WindowBytes, 64<<20), 16<<10, 64<<20),
 		within("history.fan_in", cmp.Or(h.FanIn, 2), 2, 16),
+	}
+	switch hasPast := h.Past.Duration > 0; {
+	case hasPast != (h.PastRate > 0):
+		errs = append(errs, errors.New("history.past and history.past_rate need each other"))
+	case hasPast && h.BucketDelay.Duration == 0:
+		errs = append(errs, errors.New("history.past needs history.bucket_delay"))
+	case hasPast && s.Cluster.StorageSets > 0:
+		errs = append(errs, errors.New("history.past does not go with cluster.storage_sets: only the servers get a past"))
 	}
 	if h.TrimAfter.Duration > 0 && (s.Expires() || slices.ContainsFunc(s.Readers, func(r Reader) bool { return r.Kind == Group })) {
 		errs = append(errs, errors.New("history.trim_after does not go with a group, or with a history.retention that is less than ten minutes longer than the run"))
