@@ -70,6 +70,9 @@ func TestScenarios(t *testing.T) {
 			if h := s.History; h.TrimAfter.Duration > 0 && r.EventsTrimmed == 0 || h.ArchiveAfter.Duration > 0 && r.Server.ArchivedMiB == 0 {
 				t.Errorf("%d events were trimmed, and %v MiB archived", r.EventsTrimmed, r.Server.ArchivedMiB)
 			}
+			if s.History.Past.Duration > 0 && (r.SubjectsChecked == 0 || r.SubjectRead.Max == 0) {
+				t.Error("no lookup of a subject was answered")
+			}
 			if far := s.Cluster.ZoneRoundTrip.Seconds() * 1000; far > 0 && (r.Wait.P50 < far || r.Server.CrossZoneBytesPerEvent == 0) {
 				t.Errorf("the median wait is %v ms, and %v bytes crossed zones for an event", r.Wait.P50, r.Server.CrossZoneBytesPerEvent)
 			}

@@ -123,7 +123,7 @@ func (h *host) prepare(p *process) (err error) {
 	machines := len(h.own(machineRole))
 	p.child = child{
 		Role: p.role, Index: p.index, HostMachines: machines, ReaderProcesses: len(h.with(readersRole)),
-		Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access, Source: p.source(),
+		Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access, Source: p.source(), Founded: h.founded,
 	}
 	if h.Profiles != "" {
 		p.child.Profile = filepath.Join(h.Profiles, p.name)

@@ -14,6 +14,9 @@ import (
 // stallLimit is how long the way to the warm-up may go without progress.
 const stallLimit = time.Minute
 
+// pastStallLimit takes its place in a cluster with a past, whose servers may take minutes to listen.
+const pastStallLimit = 30 * time.Minute
+
 func (h *host) startCluster(ctx context.Context) error {
 	if err := h.setGatewayCores(); err != nil {
 		return err
@@ -117,6 +120,10 @@ func (h *host) fleetReady(ctx context.Context) (progress any, done bool, err err
 // await polls until done. It gives up if a process crashes, or the progress stays the same for too long.
 func (h *host) await(ctx context.Context, what string, poll func(context.Context) (progress any, done bool, err error)) error {
 	var last string
+	limit := stallLimit
+	if h.scenario.History.Past.Duration > 0 {
+		limit = pastStallLimit
+	}
 	for changed, shown := time.Now(), time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
 		progress, done, err := poll(attempt)
@@ -133,7 +140,7 @@ func (h *host) await(ctx context.Context, what string, poll func(context.Context
 			shown = time.Now()
 			h.say("waiting for %s: %v", what, progress)
 		}
-		if h.crashed() != nil || h.shared == nil && time.Since(changed) > stallLimit {
+		if h.crashed() != nil || h.shared == nil && time.Since(changed) > limit {
 			return fmt.Errorf("gave up waiting for %s: %v", what, progress)
 		}
 		if !sleep(ctx, pollEvery) {

@@ -105,6 +105,7 @@ type rebuild struct {
 }
 
 // timeRebuild counts a server as caught up once it votes, and has applied what the cluster had at the look before.
+// It does both long before it has the indexes of a past, so with one it must also report no problem.
 func (h *host) timeRebuild(ctx context.Context, p *process) {
 	l, goal := p.life.Load(), uint64(0)
 	for sleep(ctx, observeEvery) && l.PID() != 0 {
@@ -112,7 +113,8 @@ func (h *host) timeRebuild(ctx context.Context, p *process) {
 		status, _ := h.client.Admin().Status(asking) // no answer leaves no members
 		cancel()
 		if i := slices.IndexFunc(status.Members, func(m driftproof.MemberStatus) bool {
-			return m.ID == p.id() && (m.Role == "follower" || m.Role == "leader") && goal > 0 && m.AppliedIndex >= goal
+			return m.ID == p.id() && (m.Role == "follower" || m.Role == "leader") && goal > 0 && m.AppliedIndex >= goal &&
+				(m.Problem == "" || h.scenario.History.Past.Duration == 0)
 		}); i >= 0 {
 			h.say("%s has caught up after %v", p.name, time.Since(l.began).Round(time.Millisecond))
 			h.journal.add(entry{Rebuild: &rebuild{l.began, time.Now(), status.Members[i].SealedBytes, status.Members[i].SealedEvents}})

@@ -33,6 +33,8 @@ type Config struct {
 	HostMachines, HostCores int
 	// ReaderProcesses is how many processes run readers. The default is one.
 	ReaderProcesses int
+	// Founded is when a made-up past ended, if there is one.
+	Founded time.Time
 
 	// These go to the client, and may be left out.
 	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/testing/lab/past"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
@@ -73,7 +74,7 @@ func (r *readers) startChores(ctx context.Context) {
 type readers struct {
 	*process
 	running sync.WaitGroup
-	tails   atomic.Int64 // streams whose last events a tail or a group has not reached, and an erasure under way
+	tails   atomic.Int64 // streams whose last events a tail or a group has not reached, and an erasure or lookups under way
 
 	mu        sync.Mutex
 	durations [record.Metrics]record.Histogram
@@ -108,6 +109,9 @@ func (r *readers) start(ctx context.Context, number int, block scenario.Reader) 
 	random := rand.New(rand.NewPCG(r.Scenario.Seed, uint64(number)))
 	all, perConnection := make([]reader, block.Count), readersPerConnection
 	schedule := &schedule{block: block, source: r.source, random: random}
+	if block.Kind == scenario.Subject {
+		schedule.past = past.New(r.Scenario)
+	}
 	var streams []reading // a feed's shares never touch the same stream
 	if block.Kind == scenario.Feed {
 		streams, perConnection = make([]reading, r.source.Shards()), 1
@@ -120,6 +124,8 @@ func (r *readers) start(ctx context.Context, number int, block scenario.Reader) 
 			all[i] = func(ctx context.Context, c *driftproof.Client) { r.tail(ctx, c, shard) }
 		case scenario.History:
 			all[i] = func(ctx context.Context, c *driftproof.Client) { r.history(ctx, c, schedule) }
+		case scenario.Subject:
+			all[i] = func(ctx context.Context, c *driftproof.Client) { r.lookUpSubjects(ctx, c, schedule) }
 		case scenario.Feed:
 			all[i] = func(ctx context.Context, c *driftproof.Client) { r.feed(ctx, c, i, block, streams) }
 		case scenario.Prefix:
@@ -255,11 +261,12 @@ func (r *readers) tail(ctx context.Context, c *driftproof.Client, shard uint32) 
 	})
 }
 
-// schedule is the Poisson process of a block of history readers. They take the reads in
+// schedule is the Poisson process of a block of history or subject readers. They take the reads in
 // turn, and each read's time runs from when it was due.
 type schedule struct {
 	block  scenario.Reader
 	source *source.Source
+	past   *past.Past // if set, the reads are of its parcels, and not of shards
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -270,6 +277,9 @@ func (s *schedule) next() (shard uint32, due time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.due += time.Duration(s.random.ExpFloat64() / s.block.Rate * float64(time.Second))
+	if s.past != nil {
+		return uint32(s.random.IntN(s.past.Parcels())), s.due
+	}
 	return s.source.Pick(s.block.Pick, s.random.Float64(), s.due), s.due
 }
 

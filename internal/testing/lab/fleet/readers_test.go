@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/testing/lab/past"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
@@ -66,5 +67,18 @@ func TestAReadThatTheRunsEndCutsShortCounts(t *testing.T) {
 	r.readWhole(ended, driftprooftest.New(t, driftprooftest.Options{Servers: 1}).Client(), 0, 2*time.Second)
 	if got := &r.durations[record.HistoryRead]; got.Count() != 1 || got.Max < 10*time.Second {
 		t.Errorf("%d reads were counted, and the longest took %v", got.Count(), got.Max)
+	}
+}
+
+func TestALookupThatIsGivenUpCounts(t *testing.T) {
+	sc, err := scenario.Load("../../../../scenarios/ci/past.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &readers{process: &process{Config: Config{Scenario: sc}, source: source.New(sc)}}
+	r.epoch.Store(int64(record.Now().Add(-r.source.End() - lookupGrace)))
+	r.lookUp(t.Context(), driftprooftest.New(t, driftprooftest.Options{Servers: 1}).Client(), past.New(sc), 0, r.source.End()-time.Second)
+	if got := &r.durations[record.SubjectRead]; got.Count() != 1 || got.Max < lookupGrace || r.tails.Load() != 0 {
+		t.Errorf("%d lookups were counted, the longest took %v, and %d are under way", got.Count(), got.Max, r.tails.Load())
 	}
 }

@@ -175,7 +175,7 @@ func (l *log) command(r *pb.Request) *pb.Response {
 	if l.apply(wire.CommandsEntry(wire.KindCommands, 0, r)); l.err != nil {
 		return nil
 	} else if refusal := l.out.Responses[0].GetError(); refusal != nil {
-		l.err = fmt.Errorf("%T was refused: %v", r.Body, refusal)
+		l.err = fmt.Errorf("%T was refused: %s", r.Body, refusal.GetMessage())
 	}
 	return l.out.Responses[0]
 }

@@ -99,7 +99,9 @@ const (
 	Erasure
 	PrefixFeed
 	FeedDelay
-	Metrics // how many there are
+	SubjectRead
+	SubjectChecked // those of SubjectRead that were answered
+	Metrics        // how many there are
 )
 
 // BySecond reports whether the timeline shows the metric, so that the times of its notes matter.

@@ -37,6 +37,7 @@ type Report struct {
 	FeedLag     Waits   `json:"feed_lag_ms"`
 	FeedDelay   Waits   `json:"feed_delay_ms"`
 	HistoryRead Waits   `json:"history_read_ms"`
+	SubjectRead Waits   `json:"subject_read_ms"`
 	GroupLag    Waits   `json:"group_lag_ms"`
 	PrefixFeed  Waits   `json:"prefix_feed_ms"`
 	ErasureS    float64 `json:"erasure_s"`
@@ -62,6 +63,7 @@ type Report struct {
 	EventsTrimmed     int64 `json:"events_trimmed"`
 	ConfirmedByCursor int64 `json:"confirmed_by_cursor"`
 	ReadsChecked      int64 `json:"reads_checked"`
+	SubjectsChecked   int64 `json:"subjects_checked"`
 	ProbeOperations   int64 `json:"probe_operations"`
 
 	Timeline   []Second `json:"timeline"`

@@ -71,6 +71,7 @@ func (r *Report) summary() (rows [][2]string) {
 	waits("feed delay", r.FeedDelay)
 	waits("group lag", r.GroupLag)
 	waits("history read", r.HistoryRead)
+	waits("subject read", r.SubjectRead)
 	waits("prefix feed", r.PrefixFeed)
 	if c := r.CatchUp; c.Events > 0 {
 		add("catch-up", "%s events in %s s, %s a second, ending %s ms behind; the appends' p99 was %s times the calm one",
@@ -133,6 +134,9 @@ func (r *Report) summary() (rows [][2]string) {
 	add("setup", "%s connections, %s gateways, %s ms a sync", float64(r.Setup.Connections), float64(r.Setup.Gateways), r.Setup.SyncMsP50)
 	rows[len(rows)-1][1] += " on " + r.Setup.Filesystem + ", steal " + number(r.Setup.StealPercent) + "%"
 	add("checked", "%s events read back, %s reads, %s probe calls", float64(r.EventsChecked), float64(r.ReadsChecked), float64(r.ProbeOperations))
+	if r.SubjectRead.Max > 0 {
+		rows[len(rows)-1][1] += ", " + number(float64(r.SubjectsChecked)) + " subjects"
+	}
 	return rows
 }
 

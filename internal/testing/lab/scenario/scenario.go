@@ -148,7 +148,7 @@ type Reader struct {
 	Kind  ReaderKind `toml:"kind"`
 	Count int        `toml:"count"`
 	Pick  Pick       `toml:"pick"`
-	Rate  float64    `toml:"rate"` // History only: reads a second by the whole block
+	Rate  float64    `toml:"rate"` // History and Subject only: reads a second by the whole block
 	// At, if set, is when a Feed, Group or Prefix starts to read, from the oldest event.
 	At Duration `toml:"at,omitempty"`
 }
@@ -163,6 +163,7 @@ const (
 	Feed    ReaderKind = "feed"
 	Group   ReaderKind = "group"
 	Prefix  ReaderKind = "prefix"
+	Subject ReaderKind = "subject"
 )
 
 // Pick says how a reader chooses its stream.

@@ -64,6 +64,7 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"[cluster]\nzone_round_trip = '2ms'":                                "needs cluster.zones",
 		"[history]\npast = '1h'":                                            "need each other",
 		"[history]\npast = '1h'\npast_rate = 5":                             "needs history.bucket_delay",
+		"[[reader]]\nkind = 'subject'\nrate = 5":                            "needs history.past",
 		"[cluster]\nzones = 9":                                              "cluster.zones is 9",
 		"[cluster]\ngateway_cores = 2":                                      "needs cluster.gateways",
 		fault + "do = 'kill'\ntarget = 'zone'":                              "needs cluster.zones",

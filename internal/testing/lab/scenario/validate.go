@@ -127,7 +127,7 @@ func (s *Scenario) validateHistory() error {
 }
 
 func (s *Scenario) validateReader(r Reader) error {
-	kinds, picks := []ReaderKind{Tail, History, Feed, Group, Prefix}, []Pick{PickTraffic, PickEven, PickHot}
+	kinds, picks := []ReaderKind{Tail, History, Feed, Group, Prefix, Subject}, []Pick{PickTraffic, PickEven, PickHot}
 	switch {
 	case !slices.Contains(kinds, r.Kind):
 		return unknown("kind", r.Kind, kinds)
@@ -135,11 +135,13 @@ func (s *Scenario) validateReader(r Reader) error {
 		return unknown("pick", r.Pick, picks)
 	case r.Pick == PickHot && len(s.Traffic.Hot) == 0:
 		return errors.New(`pick = "hot" needs an entry in traffic.hot`)
-	case r.At.Duration != 0 && (r.Kind == Tail || r.Kind == History):
+	case r.At.Duration != 0 && (r.Kind == Tail || r.Kind == History || r.Kind == Subject):
 		return fmt.Errorf("the key at does not go with kind = %q", r.Kind)
 	case r.At.Duration < 0:
 		return fmt.Errorf("at is %v: it must not be negative", r.At)
-	case r.Kind == History:
+	case r.Kind == Subject && s.History.Past.Duration == 0:
+		return fmt.Errorf("kind = %q needs history.past", r.Kind)
+	case r.Kind == History || r.Kind == Subject:
 		return errors.Join(within("rate", r.Rate, 0.001, maxRate), within("count", r.Count, 1, 1_000_000))
 	case r.Rate != 0:
 		return fmt.Errorf("the key rate does not go with kind = %q", r.Kind)
