@@ -251,6 +251,7 @@ The last column marks each entry whose design has been replaced since.
 | [time-shim](time-shim.md) | A false clock for each process | |
 | [mayhem](mayhem.md) | Every fault at once, with and without enough cores | |
 | [soak](soak.md) | Thirty minutes of faults, and what grew in them | |
+| [a-made-up-past](a-made-up-past.md) | Testing a cluster that is a year old, and what a day of age costs | |
 | [planted-bugs](planted-bugs.md) | Whether the checks can fail | |
 | [three-small-models](three-small-models.md) | What models of the read barrier, the halt and the first start on old logs found | |
 | [six-more-models](six-more-models.md) | Models of the record, the inquiry's length, guessed forks, vouches, sweeps and stray objects | |
