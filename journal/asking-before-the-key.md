@@ -7,18 +7,30 @@ But a fleet must still start, and one dead or paused door must not keep a client
 
 ## The rule
 
-A client needs the answers of most of its addresses, or three. It does with fewer, though never with none, only if it can account for the rest.
+A client needs the answers of most of its addresses, or three. It does with fewer, though never with none, only if all the rest are absent.
 
 | A question fails | The address is | Why |
 | --- | --- | --- |
-| With a refused connection, an unknown name or a bad certificate | Absent, and left out at once | No door of the cluster is there |
-| With the TLS alert "internal error" | Crowded, and never left out | A door has always sent that when it drops a handshake that has queued for 3 s |
-| In any other way, or by silence | Unknown. After 5 s, at most half of the addresses are left out so | With two addresses, nothing else lets a client past one paused door. With three, one answer beside two silent doors is not enough |
+| With a refused connection, an unknown name or a bad certificate | Absent | No door of the cluster is there |
+| In any other way, or by silence | Unknown, and asked again | A sound door may be there, and know of a revocation |
 
-We thought of taking any connection that is accepted and then closed for a crowded door. A proxy with a dead door behind it does just that, and would keep clients out for good.
+Only Go still looks for the TLS alert "internal error", with which a crowded door drops a handshake. It decides whether `Dial` gives up after 20 s, and not whether the key is sent.
 
-The 5 s fit into a command's 10 s. They are the weak spot: a door that is starved of CPU can be silent for longer, as the runs below showed. A client with two addresses, one of them a revoked node's, then sends its key.
-With three addresses, that takes two revoked nodes, or one and an absent door.
+## The fallback that we deleted
+
+At first, up to half of the addresses could be left out as unknown after 5 s, so that a client with two addresses got past a paused door. We had guessed that a door which is silent for so long is dead or paused, and that this made it safe to leave out.
+But a starved door is silent for longer, as the runs below showed, and a paused one knows of revocations too. Beside a revoked node, all four clients sent it requests when the other door was silent for 8 s or hung up, and also when a third address was absent.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer than 5 s | Not built. The client sees the same whether the one answer is a sound door's or a revoked node's, so any limit leaves the hole |
+| Keep the fallback for two answers or more | Not built. It keeps the timer and the third kind of failure, and trusts two revoked nodes beside two starved doors |
+| **Delete it** | No time enters the decision, and three clients no longer tell crowded doors from silent ones |
+
+**The cost is that a client with two addresses cannot start while one is silent.** A machine that is switched off is usually silent, and a proxy that hangs up for a dead door counts the same. Nor can a client start with one silent and one absent address
+of three, or with two of four down if either is silent. All of these started after 5 s. Running clients do not ask, and are not affected. The manual says to give three addresses.
+
+One answer is still trusted if all other addresses are absent, and a failed lookup of a name counts as absent even if the resolver is only down. That is within the assumption that some door which knows of a revocation answers.
 
 ## Waiting must not create work
 
@@ -37,7 +49,7 @@ the pause grows with the wait, up to a minute. Go's `Dial` now also waits for cr
 But it shows a loop that remains. The doors were too starved to say that they were crowded, so `Dial` gave up after 20 s of silence, about six times for each client, and each new call began with short pauses.
 Waiting through silence for as long as the context lasts would end that. It is untried, and a `Dial` with no deadline would then wait for ever.
 
-One more address is asked after each 0.5 s of silence, where it was 0.1 s. At crowded doors that question stands so far behind the others that the client has hung up before its turn. A paused door thus costs a start 0.5 s, or 5 s if it is one of two.
+One more address is asked after each 0.5 s of silence, where it was 0.1 s. At crowded doors that question stands so far behind the others that the client has hung up before its turn. A paused door thus costs a start 0.5 s, if the others are enough.
 
 ## Names with several addresses
 
@@ -52,4 +64,4 @@ The first revocation makes each Python client connect again once, within the 30 
 
 ## Tests
 
-`NoKeyIsSentBeforeTheRevocationsAreKnown`, `ARevokedNodeGetsNoKey` and `ABalancerWithManyDoorsServesAfterARevocation` in `clients/conformance`. Only the Go client was measured in a stampede.
+`NoKeyIsSentBeforeTheRevocationsAreKnown`, `ARevokedNodeGetsNoKey` and `ABalancerWithManyDoorsServesAfterARevocation` in `clients/conformance`, and `TestTooFewAnswersDoOnlyIfTheOtherAddressesAreAbsent`. Only the Go client was measured in a stampede.

@@ -407,6 +407,11 @@ These are stricter, and found no fault in the product.
 Seeds 51 and 119 then failed on a producer with an issued id, whose events "were not compared". The simulation excused that only for the later of two processes that share an id. It now does so for the first too,
 once another has taken that id and so can overtake it. An id that only one process has had is still not excused.
 
+## One of two addresses is paused
+
+`NoKeyIsSentBeforeTheRevocationsAreKnown` demanded that a client start with a sound address and a paused one. [That was the hole](asking-before-the-key.md#the-fallback-that-we-deleted), so the rule now demands that a client wait there.
+It must still start with one of two absent, and with one of three or four paused. This change came after the reading below.
+
 ## A second reading of all changes since daddc1d4
 
 A reader who wrote none of them read every changed or deleted test, check, model and trial, up to d4aeed1d. No scenario had been eased, and no seed changed.

@@ -228,6 +228,16 @@ func (w *world) lateDoor(while time.Duration, meanwhile func(conn net.Conn, left
 
 func silent(_ net.Conn, left time.Duration) { time.Sleep(left) }
 
+func hangsUp(conn net.Conn, _ time.Duration) { _ = conn.Close() }
+
+// absentDoor refuses connections. Its port is that of an outgoing connection, so that no other test is given it.
+func (w *world) absentDoor() string {
+	conn, err := net.Dial("tcp", w.listen(func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }))
+	w.must(err)
+	w.Cleanup(func() { _ = conn.Close() })
+	return conn.LocalAddr().String()
+}
+
 // crowded drops a handshake as a door does when too many wait.
 func crowded(conn net.Conn, _ time.Duration) {
 	full := func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, net.ErrClosed }
@@ -237,10 +247,14 @@ func crowded(conn net.Conn, _ time.Duration) {
 
 func noKeyIsSentBeforeTheRevocationsAreKnown(w *world) {
 	sound, paused := w.cluster.Servers()[0], w.listen(func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
+	absent := w.absentDoor()
 	cases := map[string][]string{
-		"a slow door":      {w.lateDoor(3*time.Second, silent)},
-		"a crowded door":   {w.lateDoor(8*time.Second, crowded)},
-		"two silent doors": {w.lateDoor(7*time.Second, silent), w.lateDoor(7*time.Second, silent)},
+		"a slow door":                      {w.lateDoor(3*time.Second, silent)},
+		"a crowded door":                   {w.lateDoor(8*time.Second, crowded)},
+		"a silent door":                    {w.lateDoor(8*time.Second, silent)},
+		"a door that hangs up":             {w.lateDoor(8*time.Second, hangsUp)},
+		"a silent door and an absent door": {w.lateDoor(8*time.Second, silent), absent},
+		"two silent doors":                 {w.lateDoor(7*time.Second, silent), w.lateDoor(7*time.Second, silent)},
 	}
 	nodes := map[string]*revokedNode{}
 	for name := range cases {
@@ -251,7 +265,11 @@ func noKeyIsSentBeforeTheRevocationsAreKnown(w *world) {
 	acquire := func(shard string, addrs ...string) call {
 		return w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(addrs, ",")).start(command{Op: "acquire", Shard: shard})
 	}
-	calls := []call{acquire("one of two is paused", sound, paused), acquire("one of three is paused", sound, paused, w.lateDoor(0, nil))}
+	calls := []call{
+		acquire("one of two is absent", sound, absent),
+		acquire("one of three is paused", sound, paused, w.lateDoor(0, nil)),
+		acquire("one of four is paused", sound, paused, w.lateDoor(0, nil), w.lateDoor(0, nil)),
+	}
 	for name, doors := range cases {
 		calls = append(calls, acquire(name, append(doors, nodes[name].addr)...))
 	}

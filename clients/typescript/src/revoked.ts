@@ -17,18 +17,17 @@ const LONGEST_PAUSE_MS = 60_000;
 const LONGEST_PAUSE_IF_ABSENT_MS = 2000;
 const LONGEST_ANSWER = 256 << 10;
 
-/** An absent address has no door of the cluster. A crowded door has dropped the handshake, since too many wait. */
+/** An absent address has no door of the cluster. */
 interface Failure {
-  kind: "absent" | "crowded" | "unknown";
+  absent: boolean;
   message: string;
 }
-const SILENT: Failure = { kind: "unknown", message: "no answer" };
+const SILENT: Failure = { absent: false, message: "no answer" };
 
 function failureOf(error: NodeJS.ErrnoException, socket: unknown): Failure {
   const unverified = socket instanceof TLSSocket && socket.authorizationError;
-  const absent = unverified || error.code === "ECONNREFUSED" || error.syscall === "getaddrinfo";
-  const kind = absent ? "absent" : /alert.internal.error/i.test(error.message) ? "crowded" : "unknown";
-  return { kind, message: error.message || String(error.code) };
+  const absent = Boolean(unverified) || error.code === "ECONNREFUSED" || error.syscall === "getaddrinfo";
+  return { absent, message: error.message || String(error.code) };
 }
 
 /** Returns the name by which a node is revoked, or "" if the certificate is not a node's. */
@@ -63,25 +62,16 @@ export class Revoked extends Set<string> {
     const first = Math.floor(Math.random() * addrs.length);
     const failed = new Map([...addrs.slice(first), ...addrs.slice(0, first)].map((addr) => [addr, SILENT]));
     const mayFail = addrs.length - Math.min(Math.floor(addrs.length / 2) + 1, MOST_ANSWERS);
-    const count = (kind: Failure["kind"]) => [...failed.values()].filter((each) => each.kind === kind).length;
     const began = performance.now();
-    let waited = false;
-    const patience = setTimeout(() => {
-      waited = true;
-    }, SILENT_AFTER_MS);
-    try {
-      for (let round = 0; ; round++) {
-        await this.#askEach(failed, mayFail, ca(), Math.min(SILENT_AFTER_MS * 2 ** round, LONGEST_ASK_MS), signal);
-        signal.throwIfAborted();
-        const excused = count("unknown") <= (waited ? addrs.length / 2 : 0);
-        if (failed.size <= mayFail || (excused && failed.size < addrs.length && count("crowded") === 0)) return;
-        const each = [...failed].map(([addr, { message }]) => `${addr}: ${message}`).join("; ");
-        waitingFor(`too few addresses say which certificates are revoked (${each})`);
-        const longest = count("absent") < failed.size ? LONGEST_PAUSE_MS : LONGEST_PAUSE_IF_ABSENT_MS;
-        await pause(LEAST_PAUSE_MS + Math.random() * Math.min(performance.now() - began, longest), signal);
-      }
-    } finally {
-      clearTimeout(patience);
+    for (let round = 0; ; round++) {
+      await this.#askEach(failed, mayFail, ca(), Math.min(SILENT_AFTER_MS * 2 ** round, LONGEST_ASK_MS), signal);
+      signal.throwIfAborted();
+      const restAreAbsent = [...failed.values()].every(({ absent }) => absent);
+      if (failed.size <= mayFail || (failed.size < addrs.length && restAreAbsent)) return;
+      const each = [...failed].map(([addr, { message }]) => `${addr}: ${message}`).join("; ");
+      waitingFor(`too few addresses say which certificates are revoked (${each})`);
+      const longest = restAreAbsent ? LONGEST_PAUSE_IF_ABSENT_MS : LONGEST_PAUSE_MS;
+      await pause(LEAST_PAUSE_MS + Math.random() * Math.min(performance.now() - began, longest), signal);
     }
   }
 

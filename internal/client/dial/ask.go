@@ -80,8 +80,7 @@ type asking struct {
 
 // LearnRevoked asks the addresses, with no key, which nodes later connections must refuse. After an error, the key must not be sent.
 //
-// Fewer answers than it needs will do only if no door is crowded, and the other addresses are absent. After silentAfter, up to half of all may instead
-// have failed in some other way.
+// Fewer answers than it needs will do only if all the other addresses are absent.
 func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []string) error {
 	return a.learnRevoked(ctx, newStart(clk), addrs)
 }
@@ -99,11 +98,10 @@ func (a *Access) learnRevoked(ctx context.Context, s *start, addrs []string) err
 		if q.round(ctx, limit); len(q.answered) >= q.enough {
 			return nil
 		}
-		unknown := len(q.failed) - q.failed.count(isAbsent)
 		switch {
 		case ctx.Err() != nil || q.failed.count(isCrowded) > 0:
 			s.crowded = true
-		case len(q.answered) > 0 && (unknown == 0 || s.lasted() >= silentAfter && 2*unknown <= len(addrs)):
+		case len(q.answered) > 0 && q.failed.count(isAbsent) == len(q.failed):
 			return nil
 		case len(q.answered) == 0 && q.failed.count(isSilent) == 0, !s.crowded && s.lasted() >= longestAsk:
 			return q.refusal()

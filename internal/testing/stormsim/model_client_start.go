@@ -151,7 +151,7 @@ func (q *asking) judge(failures []error) {
 	crowded, lasted := slices.Contains(failures, errCrowded), q.now-q.startedAt
 	silent := len(slices.DeleteFunc(failures, func(err error) bool { return !errors.Is(err, errSilent) }))
 	switch q.crowded = q.crowded || crowded; {
-	case q.answered >= q.enough, !crowded && q.answered > 0 && (silent == 0 || lasted >= silentAfter && 2*silent <= q.answered+len(q.addrs)):
+	case q.answered >= q.enough, !crowded && q.answered > 0 && silent == 0:
 		q.done()
 	case !crowded && q.answered+silent == 0, !q.crowded && lasted >= longestAsk:
 		q.after(startAgainAfter, q.beginDialing)

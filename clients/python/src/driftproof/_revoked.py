@@ -27,11 +27,6 @@ _LONGEST_ANSWER = 256 << 10
 _ABSENT = (ConnectionRefusedError, socket.gaierror, ssl.SSLCertVerificationError)
 
 
-def _is_crowded(error: Exception) -> bool:
-    """A door drops a handshake with this alert when too many are waiting."""
-    return isinstance(error, ssl.SSLError) and "ALERT_INTERNAL_ERROR" in str(error)
-
-
 def holder_of(certificate: dict[str, Any]) -> str:
     """Return the name by which a node is revoked, or "" if the certificate is not a node's."""
     for kind, name in certificate.get("subjectAltName", ()):
@@ -138,15 +133,12 @@ class Revoked:
         began, limit = now(), _SILENT_AFTER
         while True:
             await self._ask_each(failed, may_fail, limit)
-            unknown = sum(not isinstance(error, _ABSENT) for error in failed.values())
-            excused = not unknown or (now() - began >= _SILENT_AFTER and 2 * unknown <= len(addrs))
-            if len(failed) <= may_fail or (
-                excused and len(failed) < len(addrs) and not any(map(_is_crowded, failed.values()))
-            ):
+            rest_are_absent = all(isinstance(error, _ABSENT) for error in failed.values())
+            if len(failed) <= may_fail or (len(failed) < len(addrs) and rest_are_absent):
                 return
             each = "; ".join(f"{addr}: {str(error) or 'no answer'}" for addr, error in sorted(failed.items()))
             waiting_for(f"too few addresses say which certificates are revoked ({each})")
-            longest = min(now() - began, _LONGEST_PAUSE if unknown else _LONGEST_PAUSE_IF_ABSENT)
+            longest = min(now() - began, _LONGEST_PAUSE_IF_ABSENT if rest_are_absent else _LONGEST_PAUSE)
             await asyncio.sleep(_LEAST_PAUSE + random.uniform(0, longest))
             limit = min(2 * limit, _HANDSHAKE_LIMIT)
 

@@ -87,24 +87,18 @@ public final class Asking {
         || (failure != null && failure.getCause() instanceof CertificateException);
   }
 
-  /** A door drops a handshake with this alert when too many are waiting. */
-  private static boolean isCrowded(IOException failure) {
-    return String.valueOf(failure.getMessage()).contains("fatal alert: internal_error");
+  private boolean restAreAbsent() {
+    return failed.values().stream().allMatch(Asking::isAbsent);
   }
 
   /** It grows with the wait so far, so that a fleet's tries soon cost less than doors can serve. */
   private double pause() {
-    boolean absent = failed.values().stream().allMatch(Asking::isAbsent);
-    double longest = absent ? LONGEST_PAUSE_IF_ABSENT : LONGEST_PAUSE;
+    double longest = restAreAbsent() ? LONGEST_PAUSE_IF_ABSENT : LONGEST_PAUSE;
     return LEAST_PAUSE + Pauses.between(0, Math.min(Loop.now() - began, longest));
   }
 
   private boolean knowsEnough() {
-    long unknown = failed.values().stream().filter(failure -> !isAbsent(failure)).count();
-    return failed.size() <= mayFail
-        || (failed.size() < addresses
-            && unknown <= (Loop.now() - began >= SILENT_AFTER ? addresses / 2 : 0)
-            && failed.values().stream().noneMatch(Asking::isCrowded));
+    return failed.size() <= mayFail || (failed.size() < addresses && restAreAbsent());
   }
 
   /** Asks as many at once as must still answer, and one more after each gap with no news. */
