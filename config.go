@@ -39,7 +39,7 @@ const (
 // Config says how to reach a cluster. The zero value takes the same environment variables as the
 // driftproof command, and with none of them reaches the cluster that `driftproof dev` starts.
 type Config struct {
-	// Addrs are doors (servers or gateways), as host:port. One that answers is enough: the client
+	// Addrs are doors (servers or gateways), as host:port. With TLS, give three or more. The client
 	// learns of the rest. The default is the comma-separated $DRIFTPROOF_ADDR, or else DefaultAddr.
 	Addrs []string
 	// Key is the API key's secret. The default is what the file $DRIFTPROOF_KEY_FILE holds, or else $DRIFTPROOF_KEY.

@@ -16,7 +16,7 @@ export interface Logger {
 
 /** What is left out comes from the same environment variables as for the driftproof command. */
 export interface ClientOptions {
-  /** Doors as host:port. One that answers is enough. The default is $DRIFTPROOF_ADDR, or else 127.0.0.1:7400. */
+  /** Doors as host:port. With TLS, give three or more. The default is $DRIFTPROOF_ADDR, or else 127.0.0.1:7400. */
   addrs?: string | readonly string[] | undefined;
   /** The API key's secret. The default is what the file $DRIFTPROOF_KEY_FILE holds, or else $DRIFTPROOF_KEY. */
   key?: string | undefined;

@@ -31,7 +31,7 @@ class Client:
     What is left out comes from the same environment variables as for the driftproof command.
 
     Args:
-        addrs: Doors as host:port, by default $DRIFTPROOF_ADDR or 127.0.0.1:7400. One that answers is enough.
+        addrs: Doors as host:port, by default $DRIFTPROOF_ADDR or 127.0.0.1:7400. With TLS, give three or more.
         key: The API key's secret, by default from $DRIFTPROOF_KEY_FILE or $DRIFTPROOF_KEY.
         ca_file: Turns on TLS, with the CAs in this file. The default is $DRIFTPROOF_CA.
         tls: Turns on TLS with the system's CAs, as does $DRIFTPROOF_TLS.

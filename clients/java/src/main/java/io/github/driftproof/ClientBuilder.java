@@ -52,7 +52,7 @@ public final class ClientBuilder {
   ClientBuilder() {}
 
   /**
-   * Names doors as host:port. One that answers is enough. The default is DRIFTPROOF_ADDR, or
+   * Names doors as host:port. With TLS, give three or more. The default is DRIFTPROOF_ADDR, or
    * 127.0.0.1:7400.
    */
   public ClientBuilder addresses(String... doors) {
