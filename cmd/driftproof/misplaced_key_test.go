@@ -25,6 +25,8 @@ func TestAKeyInTheWrongPlaceIsNotRepeated(t *testing.T) {
 	}{
 		{"DRIFTPROOF_KEY_FILE=" + key, []string{"status"}, "DRIFTPROOF_KEY_FILE holds an API key"},
 		{"DRIFTPROOF_TIMEOUT=" + key, []string{"status"}, "DRIFTPROOF_TIMEOUT holds an API key"},
+		{"DRIFTPROOF_CLOCK=" + key, []string{"status"}, "DRIFTPROOF_CLOCK holds an API key"},
+		{"DRIFTPROOF_FAULTS=" + key, []string{"server"}, "DRIFTPROOF_FAULTS holds an API key"},
 		{"DRIFTPROOF_TLS_KEY=" + private, []string{"server"}, "DRIFTPROOF_TLS_KEY holds a private key"},
 		{"", []string{"status", "--key-file", key}, "argument 3 holds an API key"},
 		{"", []string{"--zone=" + key, "status"}, "argument 1 holds an API key"},

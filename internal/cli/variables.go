@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/driftproof/driftproof/internal/client/setting"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
-// refuseKeys looks for a key in the arguments and in the flags' variables. Its error takes the place of the parser's,
+// refuseKeys looks for a key in the arguments and in the variables. Its error takes the place of the parser's,
 // which would repeat the value. The arguments of the command under `run` are that command's own business.
 func refuseKeys(model *kong.Application, args, command []string) error {
 	for i, arg := range args[:len(args)-max(len(command)-1, 0)] {
@@ -17,7 +20,8 @@ func refuseKeys(model *kong.Application, args, command []string) error {
 			return err
 		}
 	}
-	return eachVariable(model, func(name string) error { return setting.RefuseKey(name, os.Getenv(name)) })
+	refuse := func(name string) error { return setting.RefuseKey(name, os.Getenv(name)) }
+	return cmp.Or(eachVariable(model, refuse), refuse(clock.EnvVar), refuse(fault.Env))
 }
 
 // trimVariables trims the flags' variables, and makes an empty one count as unset. Kong would parse it as the value.
