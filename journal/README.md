@@ -228,6 +228,7 @@ The last column marks each entry whose design has been replaced since.
 | [figures-of-format-3](figures-of-format-3.md) | Every one-machine run beside the earlier releases, and the targets that are missed | |
 | [cost-of-the-loss-fixes](cost-of-the-loss-fixes.md) | What the checks against lost events cost under load | |
 | [cost-of-version-6](cost-of-version-6.md) | What the fixes since release 0.5.0 cost under load | |
+| [cost-of-the-fixes-in-version-7](cost-of-the-fixes-in-version-7.md) | The start, the waits and a leader's death, beside release 0.6.0 | |
 | **Checking** | | |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |

@@ -1,0 +1,33 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
+)
+
+// A load balancer has given the first connection to a paused door, and would give the next to another.
+func TestKnownBugANewClientDialsAHungBalancerOnlyOnce(t *testing.T) {
+	var dials atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{"127.0.0.1:1"}, IgnoreEnv: true, Dialer: func(context.Context, string) (net.Conn, error) {
+			dials.Add(1)
+			near, far := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, far) }()
+			return near, nil
+		}})
+		if err == nil || dials.Load() == 0 {
+			t.Fatalf("got %v after %d dials", err, dials.Load())
+		}
+	})
+	knownbug.Expect(t, dials.Load() == 1, "a new client waits for its first connection through a load balancer")
+}
