@@ -20,11 +20,13 @@ Read these first, in this order. [The architecture](../docs/internals/architectu
 | Overload slows the writers, and a late answer creates no work | [delay-creates-no-work](delay-creates-no-work.md) | [one-credit](one-credit.md) |
 | Packets cost more than events, so small appends go as datagrams | [append-datagrams](append-datagrams.md) | [packets](packets.md), [ten-milliseconds](ten-milliseconds.md) |
 | A slow node is treated as failed, but a distant one is not slow | [one-judge](one-judge.md) | [placement](placement.md) |
-| The real nodes are tested under random faults, in virtual time | [whole-node-simulation](whole-node-simulation.md) | [wider-search](wider-search.md), [audit-runs](audit-runs.md) |
+| The real nodes are tested under random faults, in virtual time | [whole-node-simulation](whole-node-simulation.md) | [wider-search](wider-search.md), [audit-runs](measurements/audit-runs.md) |
 
 The folder [bugs](bugs) has a file for each fixed bug, which says how it was found, its cause and its fix. [Its index](bugs/README.md) sorts them by area and cause, with a lesson for each cause.
 
 ## Reading older entries
+
+Designs that have been replaced whole are in [replaced](replaced), and the figures of particular commits in [measurements](measurements).
 
 Entries name releases by their commits: 59b2783 is 0.1.0, 3835a9c is 0.2.0, b4c77bc is 0.3.0, and 038032ff is 0.4.0.
 Some use words that have since been [replaced](one-word-one-place.md).
@@ -106,7 +108,7 @@ The last column marks each entry whose design has been replaced since.
 | [hung-disk](hung-disk.md) | Leaving a node whose process lives and whose disk does not | |
 | **History** | | |
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
-| [abandoned-runs](abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | [epochs-in-storage](epochs-in-storage.md) |
+| [abandoned-runs](replaced/abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | [epochs-in-storage](epochs-in-storage.md) |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
 | [merging-once](merging-once.md) | What sorting, checking and merging must cost: a quick codec, checks by sum, and one merge for a long history | |
 | [steady-state](steady-state.md) | Letting runs expire whole, a read-back that rests, real processes, and the peers with a connection for each worker | |
@@ -144,7 +146,7 @@ The last column marks each entry whose design has been replaced since.
 | [client-trust](client-trust.md) | Which cluster a client talks to, and where it sends its key | |
 | [key-limits](key-limits.md) | A key's limits on bytes and streams, forgetting revoked keys, and the log of commands | |
 | [keys-in-an-outage](keys-in-an-outage.md) | What a server with no majority gives to a key, keys of another cluster, and keys for groups | |
-| [choosing-a-door](choosing-a-door.md) | When a client leaves its door | By [standby-connections](standby-connections.md) |
+| [choosing-a-door](replaced/choosing-a-door.md) | When a client leaves its door | By [standby-connections](standby-connections.md) |
 | [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | In part, by [delay-creates-no-work](delay-creates-no-work.md): the gaps between handshakes |
 | [standby-connections](standby-connections.md) | Failing over to a second connection, and ranking doors by zone, distance and hash | |
 | [losing-a-door](losing-a-door.md) | Why a failed gateway still cost seconds at peak, and why a hot shard fell behind | |
@@ -197,7 +199,7 @@ The last column marks each entry whose design has been replaced since.
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |
 | [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md) and [credit](credit.md) |
-| [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
+| [connections](replaced/connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [append-datagrams](append-datagrams.md) | Small appends as sealed datagrams, and how their loss is found | |
 | [ten-milliseconds](ten-milliseconds.md) | What holds the p99 of the whole fleet on one machine | |
 | [bad-paths](bad-paths.md) | Reordered, lost and blocked datagrams, and telling a bad path from a full door | |
@@ -205,32 +207,32 @@ The last column marks each entry whose design has been replaced since.
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [cold-connections](cold-connections.md) | Cache misses on the TLS path, and what Python and TypeScript workers cost | |
 | [rounds](rounds.md) | The cost of each bundle, and making bundles larger under load | In part, by [events-in-the-log](events-in-the-log.md): the spacing of bundles |
-| [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | By [events-in-the-log](events-in-the-log.md) |
+| [riding-under-load](replaced/riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | By [events-in-the-log](events-in-the-log.md) |
 | [events-in-the-log](events-in-the-log.md) | Keeping the events of the servers' own set in the Raft log, so that an append takes one sync | |
 | [snapshots-from-followers](snapshots-from-followers.md) | Why the leader copies a snapshot instead of writing one | |
 | [sets-on-separate-machines](sets-on-separate-machines.md) | Storage sets under full load on separate machines | |
 | [parallel-apply](parallel-apply.md) | Applying several sets' appends at once, and why the log keeps secrets | |
 | [fleet-on-separate-machines](fleet-on-separate-machines.md) | 40,000 worker processes on separate machines | |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
-| [leader-bytes](leader-bytes.md) | Sending events to the followers over one connection, over several, or from the doors | By [storage-sets-authority](storage-sets-authority.md), and then [events-in-the-log](events-in-the-log.md) |
+| [leader-bytes](replaced/leader-bytes.md) | Sending events to the followers over one connection, over several, or from the doors | By [storage-sets-authority](storage-sets-authority.md), and then [events-in-the-log](events-in-the-log.md) |
 | [sparing-the-leader](sparing-the-leader.md) | Moving merges, readers and clients to the followers | In part, by [storage-node](storage-node.md): the merges |
-| [speed](speed.md) | Where the wait went, on one machine | Measured before storage sets |
-| [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does | Measured before storage sets |
-| [disk-limit](disk-limit.md) | Why 1 KB events fell behind on one disk | Measured before storage sets |
-| [separate-machines](separate-machines.md) | What real networks and power cuts found | Measured before storage sets |
-| [slow-paths](slow-paths.md) | Catching up from every server, and the slow seconds on separate machines | Measured before storage sets |
-| [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline's load | Its next design became storage sets |
+| [speed](measurements/speed.md) | Where the wait went, on one machine | Measured before storage sets |
+| [tail-latency](measurements/tail-latency.md) | Each cause of the slowest 1%, and what a full machine does | Measured before storage sets |
+| [disk-limit](measurements/disk-limit.md) | Why 1 KB events fell behind on one disk | Measured before storage sets |
+| [separate-machines](measurements/separate-machines.md) | What real networks and power cuts found | Measured before storage sets |
+| [slow-paths](measurements/slow-paths.md) | Catching up from every server, and the slow seconds on separate machines | Measured before storage sets |
+| [hundred-times](replaced/hundred-times.md) | What breaks first at 100 times Harborline's load | Its next design became storage sets |
 | [baseline](baseline.md) | The commit that later ones are timed against | |
 | [peers](peers.md) | Comparing with etcd and NATS | |
-| [figures-of-version-1](figures-of-version-1.md) | The first release's figures, and its comparison with etcd and NATS | Measured before storage sets |
-| [figures-after-storage-sets](figures-after-storage-sets.md) | The figures before and after storage sets, and the scenarios that failed on one machine | |
+| [figures-of-version-1](measurements/figures-of-version-1.md) | The first release's figures, and its comparison with etcd and NATS | Measured before storage sets |
+| [figures-after-storage-sets](measurements/figures-after-storage-sets.md) | The figures before and after storage sets, and the scenarios that failed on one machine | |
 | [forty-thousand-connections](forty-thousand-connections.md) | Where the CPU of 40,000 connections goes, a hot shard's credit, and taking turns to leave a door | |
-| [figures-of-format-3](figures-of-format-3.md) | Every one-machine run beside the earlier releases, and the targets that are missed | |
-| [cost-of-the-loss-fixes](cost-of-the-loss-fixes.md) | What the checks against lost events cost under load | |
-| [cost-of-version-6](cost-of-version-6.md) | What the fixes since release 0.5.0 cost under load | |
-| [cost-of-the-fixes-in-version-7](cost-of-the-fixes-in-version-7.md) | The start, the waits and a leader's death, beside release 0.6.0 | |
+| [figures-of-format-3](measurements/figures-of-format-3.md) | Every one-machine run beside the earlier releases, and the targets that are missed | |
+| [cost-of-the-loss-fixes](measurements/cost-of-the-loss-fixes.md) | What the checks against lost events cost under load | |
+| [cost-of-version-6](measurements/cost-of-version-6.md) | What the fixes since release 0.5.0 cost under load | |
+| [cost-of-the-fixes-in-version-7](measurements/cost-of-the-fixes-in-version-7.md) | The start, the waits and a leader's death, beside release 0.6.0 | |
 | **Checking** | | |
-| [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
+| [simulation](replaced/simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
 | [storm-simulation](storm-simulation.md) | Thousands of clients in one seeded loop that charges for CPU, and the three loops of an overload | |
 | [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
@@ -244,8 +246,8 @@ The last column marks each entry whose design has been replaced since.
 | [zones-in-the-lab](zones-in-the-lab.md) | Distances and bad paths for UDP, and what they break in the simulation | |
 | [mending-the-lab](mending-the-lab.md) | Four figures that misled: the start, the record's syncs, reads of history and lost leases | |
 | [measuring](measuring.md) | A cheaper fleet, and the baseline of 038032ff | |
-| [figures-before-version-5](figures-before-version-5.md) | Figures of earlier commits: separate machines, languages, peers, pools, inboxes and subjects | |
-| [figures-of-version-5](figures-of-version-5.md) | Every one-machine run of e48fa161, and each target as met or missed | |
+| [figures-before-version-5](measurements/figures-before-version-5.md) | Figures of earlier commits: separate machines, languages, peers, pools, inboxes and subjects | |
+| [figures-of-version-5](measurements/figures-of-version-5.md) | Every one-machine run of e48fa161, and each target as met or missed | |
 | [load-generator](load-generator.md) | An open loop that any process can take over | |
 | [history-checker](history-checker.md) | Judging a run from what workers leave behind | |
 | [fault-injection](fault-injection.md) | Faults in real processes, without root | |
@@ -260,7 +262,7 @@ The last column marks each entry whose design has been replaced since.
 | [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources | |
 | [audit-of-sets](audit-of-sets.md) | Extending the audit to storage sets, blocks, groups, erasure and all clients | |
 | [checking-the-promises](checking-the-promises.md) | An independent check of every promise through every client, with recoveries that lose commits | |
-| [audit-runs](audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
+| [audit-runs](measurements/audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
 | [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |
 | [suspicions](suspicions.md) | What became of the suspicions that independent tests had left open | |

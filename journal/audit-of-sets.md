@@ -17,7 +17,7 @@ in an interpreter, on the loop that also renews. The Go readers check every byte
 
 An erasure is never paired with a fault on a set. The documents let a node that returns on an old disk erase it later, so the search would rightly find events there.
 
-[Runs of the audit](audit-runs.md) has the results.
+[Runs of the audit](measurements/audit-runs.md) has the results.
 
 ## A backup that held a damaged run
 

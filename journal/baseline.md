@@ -1,10 +1,10 @@
 # The baseline
 
 The baseline is commit `66848f542a81432688a4cbda96af4ebd57f478f7`. It does the main job, `harborline-shared`, with the history
-checker on, and later commits are timed against it. [speed](speed.md) tells of the tuning.
+checker on, and later commits are timed against it. [speed](measurements/speed.md) tells of the tuning.
 
 The round of work toward 0.7.0 has a baseline of its own: commit `daddc1d4`, which is release 0.6.0 and cluster version 6.
-[cost-of-version-6](cost-of-version-6.md) has its figures.
+[cost-of-version-6](measurements/cost-of-version-6.md) has its figures.
 
 ## The first figures
 

@@ -100,7 +100,7 @@ Reader abuses on three servers of 2 cores, without TLS, cost no lease and at mos
 
 An overloaded door looks like a failed one, and anything that a client did about it would load it further. So the slower things get, the less a client does.
 
-- The times in [choosing-a-door](choosing-a-door.md#the-rules-in-full) grow by up to three times the slowest recent answer, which counts for 4 s at most. Extra renewals and datagrams are spaced likewise. On Linux, a door whose
+- The times in [choosing-a-door](replaced/choosing-a-door.md#the-rules-in-full) grow by up to three times the slowest recent answer, which counts for 4 s at most. Extra renewals and datagrams are spaced likewise. On Linux, a door whose
   machine acknowledges no packets for 450 ms is left as soon as a request is overdue.
 - If a door cannot be reached, the client tries the next address after 250 ms. Handshakes are at least 0.5 s apart, and while they are slow or unanswered the gap doubles, to 16 s.
   A TLS session is resumed even if the door has restarted.

@@ -5,7 +5,7 @@
 Storage sets made the main job 1.8 times slower on three servers. A trace of one append in 32, through 17 stages, put the loss in two of them:
 the door's rest of up to 3 ms (1.6 ms of the median wait), and storing the bundle before its heads were ordered (1.1 ms). Small bundles avoided both by
 travelling in the Raft log, but their bytes then stayed in the replicated state until they were sealed. That was bounded at 128 MiB, and went into every snapshot. Sending 1.5 million
-events a second that way gave a p99 of 2 to 15 s. [riding-under-load](riding-under-load.md) had rejected it for that reason.
+events a second that way gave a p99 of 2 to 15 s. [riding-under-load](replaced/riding-under-load.md) had rejected it for that reason.
 
 ## Options
 

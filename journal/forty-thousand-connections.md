@@ -6,7 +6,7 @@
 What we found was a busy connection with too little credit, a load generator that held the hot shard back, and storms of handshakes.
 
 Figures are single runs with TLS, of 10 s for `harborline`. Each call had a fresh VM, whose host took from 0 to 15% of its time, so trust only large differences.
-[figures-of-format-3](figures-of-format-3.md) has the final pairs.
+[figures-of-format-3](measurements/figures-of-format-3.md) has the final pairs.
 
 ## Where the CPU goes
 

@@ -21,7 +21,7 @@ We ran two compressing threads on two cores, beside a chain of six threads that 
 | The last two together | 0.61, 0.51 | 69%, 81% |
 
 We had expected long turns to win, as they did in an earlier trial. But yielding often is better, needs no locked thread, and works before Linux 6.12. Both together gain too little for a second mechanism.
-Sleeping is nearly useless, probably because a thread that has slept is owed time. Idle priority [was rejected earlier](tail-latency.md), since it can hold up the garbage collector.
+Sleeping is nearly useless, probably because a thread that has slept is owed time. Idle priority [was rejected earlier](measurements/tail-latency.md), since it can hold up the garbage collector.
 
 Beside a thread that never sleeps, each yield would cost the job a whole turn, and slow it about 60 times. So it skips the yields that would leave it less than a quarter of the time.
 

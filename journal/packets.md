@@ -30,7 +30,7 @@ is one run of 4 to 6 s on a 32-vCPU VM with nothing else on it, with TLS, three 
 
 ## The door
 
-**Chosen: one poller for each door, which reads in rounds** (`internal/socket`, `door/reading.go`). [connections](connections.md) rejected a loop because it saved no more than a
+**Chosen: one poller for each door, which reads in rounds** (`internal/socket`, `door/reading.go`). [connections](replaced/connections.md) rejected a loop because it saved no more than a
 limit on threads, and did not serve TLS. That was judged on a full machine, where every saving is spent again. At a moderate load it halves the gateways' CPU.
 
 - **The socket must leave Go's poller,** or a thread wakes for each packet anyway. Only closing it does that, so we keep a duplicate. For the same reason the runtime does

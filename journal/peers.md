@@ -3,7 +3,7 @@
 ## Problem
 
 "Ten times any peer" means something only if the peers do the same job, tuned, under the same driver.
-[bench/peers](../bench/peers/README.md) is that comparison. The last results are in [figures-of-version-1](figures-of-version-1.md).
+[bench/peers](../bench/peers/README.md) is that comparison. The last results are in [figures-of-version-1](measurements/figures-of-version-1.md).
 
 ## The first survey, before Driftproof existed
 
@@ -74,7 +74,7 @@ nothing. So the check holds back that client's reads until the append is on its 
 ## Three runs of commit 9e9fbc5
 
 On a separate 32-vCPU VM that ran nothing else, though its host had other guests.
-[figures-of-version-1](figures-of-version-1.md#beside-nats-jetstream-and-etcd) has the command. These are all the runs that were made. Each took
+[figures-of-version-1](measurements/figures-of-version-1.md#beside-nats-jetstream-and-etcd) has the command. These are all the runs that were made. Each took
 about 180 s, and in each all three systems stored what they acknowledged and refused a stale token.
 
 The vCPUs waited 94 s in all for the host. This is the worst run:
@@ -163,7 +163,7 @@ peak/s         2395294@16  294631@12  48489@8
 
 ## Three runs of commit aa71759
 
-The same method, after the work in [tail-latency](tail-latency.md). The host was much busier than before: the vCPUs waited 123 s for it in the first run.
+The same method, after the work in [tail-latency](measurements/tail-latency.md). The host was much busier than before: the vCPUs waited 123 s for it in the first run.
 
 ```
 p99 in ms @connections. 2000000 shards, 3 s a run, seed 8401, 32 cores (AMD EPYC), sync 0.23 ms
@@ -318,4 +318,4 @@ peak/s         2438297@16  275664@12  45095@8
 ```
 
 **Still missed:** 4.9, 4.6 and 5.4 times. A quieter host lifts NATS's peak as much as ours, so the ratio hardly moves. A run just before, of nearly the same code, had 2 million against
-a peak of 365,000, and our own peak was 4.3 million. [disk-limit](disk-limit.md#small-events-meet-it-too) has what stands in the way.
+a peak of 365,000, and our own peak was 4.3 million. [disk-limit](measurements/disk-limit.md#small-events-meet-it-too) has what stands in the way.

@@ -1,6 +1,6 @@
 # Reconnecting with one client in each process
 
-The [first pacing](choosing-a-door.md) rested on what the clients of a process knew together. A real fleet has one client in each. With
+The [first pacing](replaced/choosing-a-door.md) rested on what the clients of a process knew together. A real fleet has one client in each. With
 40,000 such processes, the loss of all gateways caused 550,000 dials in 2 s, and a third of them cut off caused waits of 5.8 s.
 
 Both came from a stale list. A client walked through all 16 gateways before it asked a server. A dead one refused at once, so the walk

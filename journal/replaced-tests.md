@@ -10,7 +10,7 @@ its point unnoticed. So every test that lost a line or its name was read against
 | Test | What it had lost | Now |
 | --- | --- | --- |
 | Repeats that cannot be compared | Its bound on lingering reads. **The system had lost it too:** a comparison outlived its caller, and could fill the room that a door keeps for sessions | A comparison counts as its connection's read, and is withdrawn with its caller |
-| Runs past the end of the log | The case of a run without cuts. **The system had lost it too** | See [abandoned-runs.md](abandoned-runs.md#with-storage-sets) |
+| Runs past the end of the log | The case of a run without cuts. **The system had lost it too** | See [abandoned-runs.md](replaced/abandoned-runs.md#with-storage-sets) |
 | The feed's missed events, lag, start from now and foreign positions; seeking; followers | Everything | Written again against a replica behind its door. The code passed |
 | Even and fixed shares; a damaged copy or merge; runs that depend on the log alone; a lone node's full disk | Everything | Written again against a storage node. The code passed |
 | The planner's replay | 14 of its 20 seeds | Restored |

@@ -4,7 +4,7 @@
 [The roofline](event-path-roofline.md) is 3.5 µs an event, plus about 2 ms of CPU for each round.
 
 All timings are single runs of 6 to 25 s with TLS, on fresh 32-vCPU AMD EPYC VMs that ran nothing else. Their hosts had other tenants, and runs
-that lost more than two cores to them are left out unless marked. These VMs are slower than the one in [tail-latency](tail-latency.md): the released code has a p99 of 8 to 14 ms here, and had 4 there.
+that lost more than two cores to them are left out unless marked. These VMs are slower than the one in [tail-latency](measurements/tail-latency.md): the released code has a p99 of 8 to 14 ms here, and had 4 there.
 Every run's history was checked, and none had a violation. Profiles come from another VM, with a load average of 15 to 50.
 
 ## Result

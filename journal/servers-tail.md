@@ -64,7 +64,7 @@ Each was tried by turns, most of them before the turns were shuffled. Difference
 | --- | --- |
 | Rounds 1.6 ms apart at full load | 9 to 10% less CPU in `harborline-shared`, for 0.6 ms more at p50, and 0.2 to 1.7 at p99. The wait counts for more there |
 | Rounds 0.5 ms apart | 0.3 ms less at p50, nothing at p99, and 6% more CPU |
-| Six threads in a server | 3% less CPU, and 0.8 and 1.7 ms less at p99, in turns that were in step with the sorts. It would still [slow `triple`](tail-latency.md), so it stays a matter of `GOMAXPROCS` |
+| Six threads in a server | 3% less CPU, and 0.8 and 1.7 ms less at p99, in turns that were in step with the sorts. It would still [slow `triple`](measurements/tail-latency.md), so it stays a matter of `GOMAXPROCS` |
 | Turns of 100 µs from the kernel | Better in one run, and worse in three |
 | Background writes of 64 KiB | The same syncs. Its turns had 3 to 10% less CPU, probably because the work moved to the others |
 | Waking a spare thread to poll the network, before a door reads or answers | 60 µs less in one stage, and nothing in all |

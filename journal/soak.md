@@ -95,7 +95,7 @@ The first also explains why the run at aa71759 had grown more than the one befor
 | `triple` | 3.9, 3.7 | 4.2, 3.8 |
 | `harborline` | 40, 26, 26 | 28, 27, 27 |
 
-The full soak at 09c54ed then passed, with servers growing by 22 to 60 MiB and gateways by 29 at most. [The figures of version 1](figures-of-version-1.md#failures) have a later run.
+The full soak at 09c54ed then passed, with servers growing by 22 to 60 MiB and gateways by 29 at most. [The figures of version 1](measurements/figures-of-version-1.md#failures) have a later run.
 
 The failed run also reported a takeover of 31.8 s. That was the checker's mistake: the lease had been granted after a pause and was ended by a revocation, which it blamed on the pause.
 Such a lease no longer counts, and an independent review found the checker otherwise as strict. The run at 09c54ed had 19.7 s.

@@ -96,7 +96,7 @@ The aim for this fleet's CPU therefore stays missed.
 - **Bundles 1 ms apart at the doors,** and not 500 µs, saved nothing that three runs could show.
 - **A larger heap** gained neither CPU nor p99.
 - **Ten threads in a server** changed nothing here. In one pair of runs of `harborline`, whose cores are nearly full, the p99 fell from 45 to 33 ms and the followers' lag from 64 to 34.
-  It is not the default, since readers would get 5 cores of 32, and [twelve threads slowed `triple`](tail-latency.md). Set `GOMAXPROCS` where servers share a machine.
+  It is not the default, since readers would get 5 cores of 32, and [twelve threads slowed `triple`](measurements/tail-latency.md). Set `GOMAXPROCS` where servers share a machine.
 - **Checking a renewal's fields in its coded form** took 0.34 µs and not 1.0. That is 1% of the servers' CPU for a second way to decide what a version knows, so it was left out.
 - The first version held rounds on a clock that had stopped, until a follower's nudge lent it time. `TestFailoverGaps` found a gap of 139 ms. The spacing now ends
   when the clock gives the same reading twice.

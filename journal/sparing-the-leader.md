@@ -20,7 +20,7 @@ Figures here are runs of 10 to 40 s on a 32-vCPU VM whose host was at times busy
 | Servers take turns, and copy each other's runs | 0.55, on paper | Every copy would come from one server's memory, and each server would take in 45 more bytes an event |
 | **The leader copies a follower's run** (7fc2d49) | 0.8, the leader only | It takes in 68 more bytes an event. Two followers still merge apart |
 
-[tail-latency](tail-latency.md) had turned the last one down, because one server's bad memory could spoil two copies. But a door's or the leader's memory can already
+[tail-latency](measurements/tail-latency.md) had turned the last one down, because one server's bad memory could spoil two copies. But a door's or the leader's memory can already
 spoil all of them, and an archived run is one server's file anyway.
 
 Repair could already copy a run, so the new part is knowing when to. The leader takes a run only if it has exactly the events of its own parts. One that has lost trimmed

@@ -15,7 +15,7 @@ Every figure is one run with TLS, with every event read back and checked. None h
 | The most on one storage node: disk, memory, open files | 11.1 GiB, 1.5 GiB and 295, with 147 runs at the end |
 | Erasure | 113 s |
 
-The report has only the first, last and largest values for memory and files. That they level off rests on an earlier run of 23 minutes, in [audit-runs](audit-runs.md).
+The report has only the first, last and largest values for memory and files. That they level off rests on an earlier run of 23 minutes, in [audit-runs](measurements/audit-runs.md).
 
 ## Five million, and why not ten
 

@@ -65,7 +65,7 @@ The price is that a start reads and writes the bundle log's records once: for 12
 
 ## What is left
 
-- Events that only lost entries trimmed need an operator: see [runs of a history that was given up](abandoned-runs.md#with-storage-sets).
+- Events that only lost entries trimmed need an operator: see [runs of a history that was given up](replaced/abandoned-runs.md#with-storage-sets).
 - Erasure must cover `runs`, `abandoned`, `bundles` and the spares. A reused segment keeps old bytes behind its new ones until it is dropped too.
 
 ## The rules in full

@@ -40,7 +40,7 @@ Of its tests of backups and metrics, nine failed. Where an edit could get a test
 
 ## What is not covered
 
-A vouch during the upgrade is tested with one disk left. [What remains](abandoned-runs.md#with-storage-sets) concerns several that each lost the end of their log.
+A vouch during the upgrade is tested with one disk left. [What remains](replaced/abandoned-runs.md#with-storage-sets) concerns several that each lost the end of their log.
 
 ## The format versions of the two releases
 

@@ -167,7 +167,7 @@ Example:
 }
 
 // gatewayThreads is how many cores a gateway uses, unless GOMAXPROCS says otherwise. With more, Go
-// spends them on waking threads for single packets. With four, waits grew at 165,000 appends a second. See journal/connections.md.
+// spends them on waking threads for single packets. With four, waits grew at 165,000 appends a second. See journal/replaced/connections.md.
 const gatewayThreads = 6
 
 func (c gatewayCmd) Run(a *app) error {

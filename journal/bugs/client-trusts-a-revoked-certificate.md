@@ -41,7 +41,7 @@ We found no option of gRPC that forbids that dial. Since 0.7.0 gRPC [trusts only
 
 ## Cost
 
-A new client with TLS and several addresses makes two or three more handshakes, and one for each address if the doors are crowded: 40,000 workers that start together on one machine [need 37 s longer](../cost-of-version-6.md). It waits 0.1 s for a silent address, and 2 s if half or more are silent. Once any node has left, each connection
+A new client with TLS and several addresses makes two or three more handshakes, and one for each address if the doors are crowded: 40,000 workers that start together on one machine [need 37 s longer](../measurements/cost-of-version-6.md). It waits 0.1 s for a silent address, and 2 s if half or more are silent. Once any node has left, each connection
 of a Python client takes two handshakes. A thief at one of the addresses can stop a new client by calling the sound nodes revoked, where he used to get its key.
 
 ## Test

@@ -2,7 +2,7 @@
 
 ## Found by
 
-[A comparison of the scenarios](../cost-of-version-6.md#with-the-machine-full) with release 0.5.0.
+[A comparison of the scenarios](../measurements/cost-of-version-6.md#with-the-machine-full) with release 0.5.0.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-It was noted with [the work on abandoned runs](../abandoned-runs.md#what-is-left).
+It was noted with [the work on abandoned runs](../replaced/abandoned-runs.md#what-is-left).
 
 ## How it showed
 

@@ -50,7 +50,7 @@ which **misses** the target of 25. A server's memory grew by at most 59 MiB, to 
 
 ### A process for each worker
 
-[`bench/fleet`](../bench/fleet/README.md) with 2,000 processes, 27,500 events/s and TLS, in one run of 5 or 6 s each:
+[`bench/fleet`](../../bench/fleet/README.md) with 2,000 processes, 27,500 events/s and TLS, in one run of 5 or 6 s each:
 
 | | A worker's µs for an event | Gateways' cores | Servers' cores | p50 ms | p99 ms |
 | --- | --- | --- | --- | --- | --- |
@@ -59,7 +59,7 @@ which **misses** the target of 25. A server's memory grew by at most 59 MiB, to 
 | Workers that append nothing | 140 | | | | |
 
 Three idle servers use 0.1 cores. A shard that gets 50,000 events/s and is 10 s behind catches up in 1.4 s with `Send`, at 8 ms for a commit.
-[The journal](packets.md) has the profiles.
+[The journal](../packets.md) has the profiles.
 
 ### Failures
 
@@ -81,7 +81,7 @@ Killing the leader at 500,000 events/s on 20 connections stops appends for 69 to
 shared connections, three seeds).
 
 `thousand-nodes` keeps 27 cores busy before any fault, 16 of them in its 1,000 worker processes. When a gateway dies there is no CPU left for its clients to move with,
-so the rate [falls by a third to a half](swamped-doors.md) for some seconds, and renewals come late.
+so the rate [falls by a third to a half](../swamped-doors.md) for some seconds, and renewals come late.
 
 From a cold start, 2 million shards are held in 2.5 to 7.4 s (11.7 s with 1,000 processes). Ten million take up to 9.5 s and 2.3 GiB a server.
 
@@ -136,7 +136,7 @@ For events of about 200 bytes, from the figures above:
 With a p99 of at most 10 ms, Driftproof carried 4.6 to 5.4 times the *peak* of NATS, the faster peer. The target is ten times, and **it is missed.**
 Peak against peak the ratio was about 9, and with both held to a p99 of 10 ms it was 50 or more.
 
-![p99 against load for Driftproof, NATS and etcd, in the slowest of three runs](peers.svg)
+![p99 against load for Driftproof, NATS and etcd, in the slowest of three runs](../peers.svg)
 
 | Events/s | Connections | Seed 1201 | Seed 1202 | Seed 1203 |
 | --- | --- | --- | --- | --- |
@@ -170,8 +170,8 @@ PEERS_SECONDS=3 bench/peers/run.sh quick --warmup 3s --seed 1201 \
   --rates 3000,10000,30000,100000,250000,500000,1000000,1500000,2000000,2500000,3000000,3500000,4000000
 ```
 
-The figures are of commit 09c54ed. [bench/peers](../bench/peers/README.md) has the workload and each
-system's tuning, and [the journal](peers.md) the full tables.
+The figures are of commit 09c54ed. [bench/peers](../../bench/peers/README.md) has the workload and each
+system's tuning, and [the journal](../peers.md) the full tables.
 
 ### Beside the `baseline` commit
 
@@ -189,12 +189,12 @@ system's tuning, and [the journal](peers.md) the full tables.
 | Wait for the VM's host, vCPU-seconds in 45 s | 36 (10 to 39) | 26 (4 to 73) | |
 
 These ratios overstate the product's gain: each commit runs its own load generator, and the later is cheaper. On the busy host both commits **miss** the scenario's p99 of 5 ms.
-[The journal](baseline.md) lists every run.
+[The journal](../baseline.md) lists every run.
 
 ## Performance on separate machines
 
 The figures are from separate VMs whose traffic goes through tunnels, with processors that vary by up to a factor of 2. Each server had a VM of 8 cores, and gateways and
-workers had VMs of 4. There was no TLS. The runs are [driftlab's across machines](../docs/internals/driftlab.md#across-machines), with 40,000 workers and 2 million shards, at `5f52d05`
+workers had VMs of 4. There was no TLS. The runs are [driftlab's across machines](../../docs/internals/driftlab.md#across-machines), with 40,000 workers and 2 million shards, at `5f52d05`
 unless another commit is named. Every event was read back from every server. No run broke a promise or lost a healthy lease.
 
 These VMs differ from a data centre's machines in ways that set most of the figures:
@@ -299,5 +299,5 @@ It **meets every bound**. All 35 million events were confirmed, 32,637 stale wri
 median, most of which is the lease running out, and 13.0 s at most. Healthy shards waited 25 ms at the median and 255 ms at p99.
 
 The journal has [what these runs found](separate-machines.md), [catching up and the slow seconds](slow-paths.md),
-[the ways to replicate](leader-bytes.md) and
-[compression](bundle-compression.md).
+[the ways to replicate](../replaced/leader-bytes.md) and
+[compression](../bundle-compression.md).

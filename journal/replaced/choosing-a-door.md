@@ -89,7 +89,7 @@ until the gateway was killed. Then, each second for 12 s, there were 29,000 dial
 | One handshake at a time with each door in a process, doubling with each welcome (00dd709) | 4,200, of which 2,500 must be | 1 s | 12.4 s |
 
 The last run also had two trial savings in the nodes, which we then dropped. Without them, and with the savings in
-[tail-latency](tail-latency.md), the gateway's death cost one second at 96% of the rate, and the longest takeover was 12.0 s.
+[tail-latency](../measurements/tail-latency.md), the gateway's death cost one second at 96% of the rate, and the longest takeover was 12.0 s.
 
 We expected the shared pulse to do most. It did little, because for the first second no door answered anybody. What worked is
 what works in TCP: let the answers set the pace. Back-off by time cannot, since 40,000 clients that each wait 4 s still dial 10,000 times a second.

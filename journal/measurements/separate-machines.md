@@ -2,7 +2,7 @@
 
 Separate VMs of 4 to 8 cores whose traffic goes through tunnels, with processors that vary by up to a factor of 2.
 [The figures](figures-of-version-1.md#performance-on-separate-machines) have their own entry. No run broke a promise. These are the faults that one machine had hidden;
-those about replication are in [leader-bytes](leader-bytes.md).
+those about replication are in [leader-bytes](../replaced/leader-bytes.md).
 
 ## An overloaded gateway lost healthy leases
 

@@ -15,11 +15,11 @@ Every run kept every promise, and lost no healthy lease. Every run missed the ta
 Three runs cannot tell the waits or the CPU apart. The fleet takes about a second longer to get its leases, and so missed that bound of 10 s in two runs.
 The likeliest cause is that large answers now wait for their share of memory, but no profile was taken.
 
-This scenario has no faults and no distant readers. Each file in [`bugs`](bugs) names the other costs of its fix.
+This scenario has no faults and no distant readers. Each file in [`bugs`](../bugs) names the other costs of its fix.
 
 ## With the record synced before each commit
 
-The same comparison ran again on a4387946, which [syncs each server's record after its log](bugs/power-cut-takes-the-last-commits-from-the-records.md). All nodes shared one disk, on which a sync took 0.11 to 0.18 ms.
+The same comparison ran again on a4387946, which [syncs each server's record after its log](../bugs/power-cut-takes-the-last-commits-from-the-records.md). All nodes shared one disk, on which a sync took 0.11 to 0.18 ms.
 Every run kept every promise, lost no healthy lease, and missed the target of 10 ms.
 
 | | 0.5.0 | a4387946 |
@@ -36,7 +36,7 @@ Every run kept every promise, lost no healthy lease, and missed the target of 10
 Beside the two calmer runs of 0.5.0, the median is 1.3 ms longer, and the 99th percentile about 3 ms. The whole run takes 27 s longer.
 
 We first suspected the read-back. Three more runs of each, on 93ef5b44, showed that the time goes before the fleet has connected: 53 to 56 s until all leases were held, against 16 to 19 s, with the same read-back.
-Each new client [asks three doors what is revoked](bugs/client-trusts-a-revoked-certificate.md), and one more for each 0.1 s that they take. Doors pace their handshakes, so in a crowd that makes up to eight for each client, where
+Each new client [asks three doors what is revoked](../bugs/client-trusts-a-revoked-certificate.md), and one more for each 0.1 s that they take. Doors pace their handshakes, so in a crowd that makes up to eight for each client, where
 there was one. That count is from the code, and fits the times. Without TLS the fleet connects as fast as before.
 
 ## During failures
@@ -87,7 +87,7 @@ Two more scenarios ran without TLS on 0.5.0 and on d6609fce in turn. No run brok
 | | Longest takeover, s | 21.8, 14.8, 11.5 | 20.4, 15.0, 12.1 |
 | | Healthy leases lost | 0, 0, 0 | **126**, 0, 0 |
 
-`zone-returns` missed its bounds on waits and on the feed's lag in all six runs. `thousand-nodes` met its bounds only in the two runs with no steal. [The lost leases](bugs/full-machine-loses-healthy-leases-under-mixed-faults.md) are open.
+`zone-returns` missed its bounds on waits and on the feed's lag in all six runs. `thousand-nodes` met its bounds only in the two runs with no steal. [The lost leases](../bugs/full-machine-loses-healthy-leases-under-mixed-faults.md) are open.
 
 ## With all fixes
 

@@ -52,7 +52,7 @@ not use their files. The old boundaries cannot be worked out from the run. It th
 
 ## With storage sets
 
-Runs now carry digests and list their cuts, which [replaces the terms](storage-node.md). Two cases needed more.
+Runs now carry digests and list their cuts, which [replaces the terms](../storage-node.md). Two cases needed more.
 
 **A run of version 1 has neither.** It was set aside whole, so its start was lost unless a peer had it. The ledger has every event after the snapshot, since
 old entries ride. So the run is written again through the ledger's start. Its ended ranges have no index, and the events alone cannot say whether a stream's
@@ -63,13 +63,13 @@ The test found a second fault. A run without a digest was trusted up to the firs
 thus vouch for a lost run. It is now trusted only through the last verdict of version 1.
 
 **The lost entries may have trimmed events that the log still counts.** No disk has those, and a node cannot tell that from a bundle whose disks are only away.
-An empty bundle would let the set seal, and a feed would pass the gap in silence. So this is [a loss for the operator to accept](accepting-a-loss.md), and a test on
+An empty bundle would let the set seal, and a feed would pass the gap in silence. So this is [a loss for the operator to accept](../accepting-a-loss.md), and a test on
 three servers takes it that far. That command looked only for missing bundles and runs, so it did not see a stream whose hole lay in a run that was written again, and reads of it
 failed for good. It now also trims a stream in which both surveys find the same hole.
 
 What is left:
 
-- A feed passes such a hole without a word if no whole bundle is missing with it. The events had been trimmed on purpose, by entries that were then lost. [This was fixed later](holes-in-backups.md).
+- A feed passes such a hole without a word if no whole bundle is missing with it. The events had been trimmed on purpose, by entries that were then lost. [This was fixed later](../holes-in-backups.md).
 - A lost run of version 1 that ends within an entry or two of the log's end is still trusted, since the last cut of that version is at the first new entry.
 - Servers that shorten a run at different snapshots go on with different boundaries, as above, and no longer take a peer's runs first.
 
@@ -83,19 +83,19 @@ past two of its lost runs, and they soon merged that stretch into one run. No cu
 and these were of the same one, so the node was "copying" for good. Levels of different histories say nothing about each other. Now a run that is not trusted, and
 ends inside a peer's trusted run, gives way at any level once the ledger is current. Refuting it instead would move it away before the copy had come, and it may be a sound run that only lies before a hole.
 
-**An old log can commit an entry that the lost history had overwritten** (seeds 11700313 and 12100345). [It was fixed later](bugs/old-log-commits-an-entry-with-no-bundle.md). Both times the logs were copied during
+**An old log can commit an entry that the lost history had overwritten** (seeds 11700313 and 12100345). [It was fixed later](../bugs/old-log-commits-an-entry-with-no-bundle.md). Both times the logs were copied during
 a change of leader, the missing bundle was within seven entries of the freshest log's end, and that log was not the one whose server led next. So the entry very likely never counted in the lost
 history. No run has its events, and its bundle was dropped with its window. When the logs go back, the freshest wins, the entry counts, and its bundle is on no disk. No client was ever told that those events were stored.
 
 Our first guess was that the merged run which straddles the log's end was set aside too early. But its shared parts were written again, and the bundles before that entry were made again.
 The "healthy" in those reports is the simulation's last look at the status, from before the logs went back. Every node of the set logged the missing bundle as a problem.
 
-A node cannot tell this from a bundle whose disks are only away, so the way on is to [accept the loss](accepting-a-loss.md), which trims those streams' earlier events too. To check this, we changed the simulation for one trial,
+A node cannot tell this from a bundle whose disks are only away, so the way on is to [accept the loss](../accepting-a-loss.md), which trims those streams' earlier events too. To check this, we changed the simulation for one trial,
 so that the leader could send nothing to the other servers for 0.4 s before the logs were copied. The same missing bundle then came in 3 of 23 seeds. Each time the status was degraded and named the entry, the
 command listed one to three streams, and the cluster was healthy once the loss was accepted. The simulation does not accept a loss after a lost log, so such seeds still fail.
 It should do so only for a loss of events that were never confirmed, and then go on with its checks. Voiding only the unconfirmed tail would keep more, but the log has numbered those events by then.
 
 **A third cause was mistaken for that one** (seed 13001930). Its story had no change of leader near the copy, and the missing bundle was the first of the new history. Storage nodes that had yet to hear that the log had gone back confirmed it,
-and then dropped it, since its window was below their floor. [The deletion gate](deletion-gate.md) refuses such a bundle. The seed failed 8 of 100 runs at 3835a9c, and none of 100 at 66f7ba9.
+and then dropped it, since its window was below their floor. [The deletion gate](../deletion-gate.md) refuses such a bundle. The seed failed 8 of 100 runs at 3835a9c, and none of 100 at 66f7ba9.
 
 We looked again at the overwritten entry. Its events are often in the abandoned run, at the index where the door sent them again. But a node cannot tell that verdict from a new one whose bundle is only away, and would then serve old events under new numbers. So it still takes an operator.

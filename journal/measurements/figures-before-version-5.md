@@ -6,7 +6,7 @@ Figures are of commit `75d04a3`, with TLS, unless they say otherwise. [figures-o
 ## On one machine
 
 One VM with 32 cores (AMD EPYC) and one disk held the servers, the gateways and all the workers.
-[driftlab](../docs/internals/driftlab.md) sends events on schedule whether or not earlier ones were confirmed, and reads every event back afterwards.
+[driftlab](../../docs/internals/driftlab.md) sends events on schedule whether or not earlier ones were confirmed, and reads every event back afterwards.
 
 ```sh
 go run ./cmd/driftlab run scenarios/harborline.toml --tls --set duration=15s
@@ -22,7 +22,7 @@ Each row has three servers, 40,000 workers and 2 million shards, with events of 
 
 In `harborline` the workers take 9 more cores, so the machine has little to spare. When other guests took 10 and 18% of its time, the p99 was 206 and 67 ms.
 Two gateways on four cores carry 17,000 such workers, or 212,500 events/s, with a p99 of 7.1 to 7.5 ms.
-These runs, and those that lose doors, sent most renewals as datagrams. The client does not, and [is no slower for it](ten-milliseconds.md).
+These runs, and those that lose doors, sent most renewals as datagrams. The client does not, and [is no slower for it](../ten-milliseconds.md).
 
 All keep up with their load, but exceed the p99 that their scenario files ask for.
 In `harborline-shared`, a reader that follows a shard is 8 ms behind at the median and 16 to 21 ms at p99.
@@ -34,7 +34,7 @@ stayed level. In that steady state, merges and retention cost the servers about 
 
 ### During failures
 
-Each scenario ran once. No run broke a [guarantee](../docs/reference/guarantees.md) or cost a healthy worker its lease. The first two are of commit `74b61f6`, and the others [are later](round-trips.md), over TLS. Both of those miss bounds of their scenario files.
+Each scenario ran once. No run broke a [guarantee](../../docs/reference/guarantees.md) or cost a healthy worker its lease. The first two are of commit `74b61f6`, and the others [are later](../round-trips.md), over TLS. Both of those miss bounds of their scenario files.
 
 | Scenario | What happens | Result |
 | --- | --- | --- |
@@ -43,7 +43,7 @@ Each scenario ran once. No run broke a [guarantee](../docs/reference/guarantees.
 | `zone-returns` | 40% of the workers and a server are away for 25 s | Their shards are taken over within 11.5 s. Other shards wait up to 1.3 s, and a single feed falls 13 s behind |
 | `thousand-nodes` | 1,000 worker processes under mixed faults | It fills this machine. All 200,000 events/s are confirmed, but after a fault the p99 reaches 9 s. The longest takeover is 14.1 s |
 
-These scenarios lose doors, with TLS, on a quiet host. No event or healthy lease was lost. [The journal](losing-a-door.md#at-full-size) has each run's commit, and the runs on a busy host, which were far worse.
+These scenarios lose doors, with TLS, on a quiet host. No event or healthy lease was lost. [The journal](../losing-a-door.md#at-full-size) has each run's commit, and the runs on a busy host, which were far worse.
 
 | Scenario | What happens | p99 | Longest wait |
 | --- | --- | --- | --- |
@@ -60,7 +60,7 @@ Each figure is one run, on VMs of 4 or 8 cores. A VM's network passes about 100,
 | --- | --- | --- | --- |
 | `steady` | `0019f35` | 500,000 events/s for 30 minutes, with retention and a consumer group | p50 16 ms, p99 38 ms, longest wait 206 ms |
 | `gateways-lost` | `ef224a9` | 500,000 events/s on 40,000 connections | p99 about 200 ms when calm. In the worst second it is 330 ms when the leader is killed, 1.5 s when a third of the gateways are cut off, and 4 s when 11 of 15 die |
-| [`bench/fleet`](../bench/fleet/README.md) | `0deeae2` | 121,000 events/s from 10,000 processes | p99 about 40 ms when calm. The longest wait is 0.25 s when a gateway is killed, 1.1 s when one is paused, and 0.8 s when one is cut off |
+| [`bench/fleet`](../../bench/fleet/README.md) | `0deeae2` | 121,000 events/s from 10,000 processes | p99 about 40 ms when calm. The longest wait is 0.25 s when a gateway is killed, 1.1 s when one is paused, and 0.8 s when one is cut off |
 | `thousand-nodes` | `75d04a3` | 200,000 events/s on 40,000 connections | The longest takeover is 15.7 s |
 | `slow-nodes` | `2a55f01` | 500,000 events/s | From 3 s into a fault, the p99 is within 1.2 times the calm one |
 | `five-million` | `f20a11d` | Four storage sets, with a storage node and the leader killed | 4.98 million events/s, with a p50 of 61 ms. The busiest connection fell 16 s behind |
@@ -70,7 +70,7 @@ Each figure is one run, on VMs of 4 or 8 cores. A VM's network passes about 100,
 ## One caller, by language
 
 `go run ./bench/features` times one caller at a gateway, with no TLS. These are thousands of events a second, of 200 bytes and with subjects, on ten cores of a busy machine. Runs differ by
-up to 1.5 times. [The journal](features-in-other-languages.md) has large events and single calls.
+up to 1.5 times. [The journal](../features-in-other-languages.md) has large events and single calls.
 
 | | Publish | Append | Read | Feed | Group | Read an inbox into shards |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -82,9 +82,9 @@ up to 1.5 times. [The journal](features-in-other-languages.md) has large events 
 
 ## Beside NATS and etcd
 
-[bench/peers](../bench/peers/README.md) gives all three the same fenced appends, on three servers on the 32-core VM, without TLS. This is one run of 3 s at each rate, at commit `7355eff`.
+[bench/peers](../../bench/peers/README.md) gives all three the same fenced appends, on three servers on the 32-core VM, without TLS. This is one run of 3 s at each rate, at commit `7355eff`.
 
-![The p99 wait against the offered load, for Driftproof, NATS and etcd](peers-at-7355eff.svg)
+![The p99 wait against the offered load, for Driftproof, NATS and etcd](../peers-at-7355eff.svg)
 
 | Events/s | Driftproof | NATS 2.15.3 | etcd 3.7.4 |
 | --- | --- | --- | --- |

@@ -12,7 +12,7 @@ three times each.
 
 The medians differ by 14% in CPU. Three runs cannot tell the latencies apart. The likeliest cause is that each merge now
 reads its result back, but no profile was taken. Twenty seconds reach few large merges, so the cost of a long run may be
-higher. Each file in [`bugs`](bugs) names the other costs of its fix.
+higher. Each file in [`bugs`](../bugs) names the other costs of its fix.
 
 The same comparison was made again at 47522b7, which also has the fixes for wrong answers and stalls. Other guests of the
 host slowed the first run of each commit, and the second of b4c77bc.

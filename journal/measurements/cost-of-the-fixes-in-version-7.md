@@ -3,11 +3,11 @@
 ## The question
 
 New clients now wait to learn what is revoked, service time needs another running clock, and Go's handlers take turns. On four cores, 40,000 clients
-no longer started at all, and [the simulation](storm-simulation.md) predicted a start two to three times as long. Does any of that show at full size?
+no longer started at all, and [the simulation](../storm-simulation.md) predicted a start two to three times as long. Does any of that show at full size?
 
 ## The method
 
-One VM with 32 cores ran nothing else. Release 0.6.0, with [the mended lab](mending-the-lab.md), and the new commit took turns, with TLS and a new seed for each run.
+One VM with 32 cores ran nothing else. Release 0.6.0, with [the mended lab](../mending-the-lab.md), and the new commit took turns, with TLS and a new seed for each run.
 
 ```sh
 driftlab run scenarios/harborline.toml --tls --set seed=$RANDOM

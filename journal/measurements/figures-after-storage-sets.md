@@ -20,7 +20,7 @@ CPU is that of all nodes. Written bytes are what reached the device from all nod
 | | new | 8.6 | 19 | 33 | 33.6 | 2,258 | 301 |
 
 **On a quiet host an append waits longer than it did.** In `harborline-shared` the p50 is 1.7 times the old one and the p99 1.9 times, for about the same CPU. Its followers' lag has a p99 of 20 to 58 ms, where it had 10.
-In `triple` the p99 is about three times the old one, for 13% less CPU. [rounds](rounds.md) says why. The gains are a third fewer bytes at rest, a fifth to a third fewer written,
+In `triple` the p99 is about three times the old one, for 13% less CPU. [rounds](../rounds.md) says why. The gains are a third fewer bytes at rest, a fifth to a third fewer written,
 and history reads in `harborline` with a p99 of 0.9 to 1.2 s, not 2.2 to 2.6. The one pair of `large-events` proves little, because only the old commit met a busy host.
 
 ## Failures

@@ -68,7 +68,7 @@ kernel's socket calls had 9.5, sealing and merging 3.3, and the rest was spread 
 
 The fleet of `thousand-nodes` went from 13.6 to 10.7 cores, probably through the shared timer.
 
-Go has no switch for huge pages. We advised 2 GiB of untouched heap at the start and freed it, and the advice stayed. That made memory creep, and [was removed](soak.md#it-failed-and-why).
+Go has no switch for huge pages. We advised 2 GiB of untouched heap at the start and freed it, and the advice stayed. That made memory creep, and [was removed](../soak.md#it-failed-and-why).
 
 What did not help, against 48 to 53 ms:
 
@@ -110,4 +110,4 @@ Each difference is small, but the yield was never worse, and it cannot starve th
 - **MinLZ for level 1** saves about 0.3 cores a server, and takes an event from 78 to 98 bytes. We kept the bytes.
 - **An idle append** passes eight sleeping threads and three syncs on one disk. Only spinning could bring that near twice the floor.
 
-[sparing-the-leader](sparing-the-leader.md) takes up the first and the last of these, and finds us wrong on both.
+[sparing-the-leader](../sparing-the-leader.md) takes up the first and the last of these, and finds us wrong on both.

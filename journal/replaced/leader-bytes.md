@@ -57,7 +57,7 @@ write for each follower. On loopback that buys nothing, and its cost was lost in
 only one entry in 16, so that every test runs the path.
 
 **Kept: spreading, and four connections for what the leader must still send.** Only the single connection lost. They later became
-[eight, taken by load](slow-paths.md).
+[eight, taken by load](../measurements/slow-paths.md).
 
 ## What went wrong
 

@@ -1,7 +1,7 @@
 # The figures of format 3
 
 All runs are of 75d04a3, with TLS, on a 32-vCPU VM that ran nothing else, unless they say otherwise. The VM's memory was touched before the first run. *Steal* is the share of the VM's time that its host took,
-sampled for 4 s of each run. [forty-thousand-connections](forty-thousand-connections.md) tells of the tuning.
+sampled for 4 s of each run. [forty-thousand-connections](../forty-thousand-connections.md) tells of the tuning.
 
 ## Against earlier commits
 
@@ -12,7 +12,7 @@ The commits ran in turn, for 20 s each, and each built its own lab.
 | 75d04a3 | 3.67, 3.37, 3.42 | 9.06, 8.08, 8.51 | 12.5, 11.8, 11.3 | 1.4, 0.1, 0.2 |
 | 3835a9c | 6.94, 6.51, 6.91 | 13.1, 11.4, 14.7 | 10.9, 9.3, 9.9 | 0.3, 0.1, 0.1 |
 | 59b2783 | 3.47, 3.37, 3.88 | 6.58, 6.21, 8.14 | 11.7, 11.5, 12.2 | 0.2, 0.1, 4.2 |
-| [The baseline](baseline.md) | 5.52, 4.83, 5.86 | 19.6, 13.2, 19.8 | 12.2, 12.5, 12.1 | 0.3, 0.1, 0.9 |
+| [The baseline](../baseline.md) | 5.52, 4.83, 5.86 | 19.6, 13.2, 19.8 | 12.2, 12.5, 12.1 | 0.3, 0.1, 0.9 |
 
 | Measure | 3835a9c | 75d04a3 | Median pair | Worst pair | Target |
 | --- | --- | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ The commits ran in turn, for 20 s each, and each built its own lab.
 - For `harborline`, 3835a9c was given today's generator and the fleet's huge pages. With its own lab it had 2,408 ms in one run, so **the fall from seconds is mostly the lab's.** The host was very busy in the third pair.
 - In `triple`, steal was 19% in the release's first run and 23% in our second. Only the third pair was undisturbed.
 - The last three rows are of 7355eff, in runs of 10 s. The idle clusters ran side by side, without TLS.
-- In [the last trace](events-in-the-log.md#against-the-release), appends that met no background work had a p99 of 5.7 ms. The target needs about 6.5, and we are 2 ms above that.
+- In [the last trace](../events-in-the-log.md#against-the-release), appends that met no background work had a p99 of 5.7 ms. The target needs about 6.5, and we are 2 ms above that.
 - With a p99 of at most 10 ms, we carried 1 million events/s, which is 3.2 times NATS's peak. **The target of 10 is missed.** That is one run of 7355eff, whose next step, 2 million, had 16.6 ms. Peak against peak it is 8.8.
 - `slow-nodes` at 500,000 events/s had a lasting p99 no higher than its calm one of 54 ms, and two handovers. Its longest wait was 1,121 ms, against a bound of 300.
 

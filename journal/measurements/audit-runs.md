@@ -1,6 +1,6 @@
 # Runs of the audit
 
-This is the record of what [the audit](../audit/README.md) and the longer scenarios have found, and at which commits.
+This is the record of what [the audit](../../audit/README.md) and the longer scenarios have found, and at which commits.
 Every run had TLS and keys. Events/s is the mean of what was confirmed while faults went on, outages included.
 
 ## On one machine
@@ -141,4 +141,4 @@ The group's lag stayed level, with a p99 of 172 ms.
 
 ## The whole-node simulation
 
-Of 5,726 runs between `ed453f5` and `73ac856`, 7 failed. None lost an event or gave a wrong answer. [The journal](wider-search.md) lists the failures that are still open.
+Of 5,726 runs between `ed453f5` and `73ac856`, 7 failed. None lost an event or gave a wrong answer. [The journal](../wider-search.md) lists the failures that are still open.

@@ -1,6 +1,6 @@
 # Deterministic simulation
 
-This simulation was [deleted](wider-search.md#the-simulation-of-the-pure-cores-is-gone) in d838bb1.
+This simulation was [deleted](../wider-search.md#the-simulation-of-the-pure-cores-is-gone) in d838bb1.
 
 ## Problem
 
@@ -79,7 +79,7 @@ must then name harmed servers only, the operator vouches for just those, and pro
 
 ## Can the checks fail?
 
-Yes: see [planted bugs](planted-bugs.md), which also says where the simulation is weak.
+Yes: see [planted bugs](../planted-bugs.md), which also says where the simulation is weak.
 
 ## Seeds run
 
@@ -108,4 +108,4 @@ Any change to the messages gives every seed a new course, so these two may be ol
   It asked for entry 40, was told that this was compacted, and waited for the snapshot. The refusal now names the entry that the log begins after, and a server that holds it copies on from there.
 
 Each has a story in `consensus/repair_test.go` that fails without its fix. The first attempt at one for 72326 passed without the fix too. So did a later one, in which the other server was unsure: it
-copied the log, and that read found the damage in time. A review of the two fixes found two more gaps of their kind, which no seed had met ([log repair](log-repair.md)).
+copied the log, and that read found the damage in time. A review of the two fixes found two more gaps of their kind, which no seed had met ([log repair](../log-repair.md)).

@@ -10,7 +10,7 @@ go build -o bin/ ./cmd/driftproof ./cmd/driftlab
 bin/driftlab run scenarios/harborline.toml --tls
 ```
 
-**Each commit ran under its own lab, so a ratio includes the lab's gain.** [ten-milliseconds](ten-milliseconds.md) and [measuring](measuring.md) give that gain apart.
+**Each commit ran under its own lab, so a ratio includes the lab's gain.** [ten-milliseconds](../ten-milliseconds.md) and [measuring](../measuring.md) give that gain apart.
 No run broke a promise, left an event unconfirmed or lost a healthy lease. Times are in ms unless a cell says otherwise.
 
 ## The targets
@@ -26,18 +26,18 @@ No run broke a promise, left an event unconfirmed or lost a healthy lease. Times
 | `leader-dies`, `slow-nodes`, `doors-short`, `surge` and `region-dies` keep their bounds | Met, in one run each | [Below](#the-other-scenarios) |
 | `zone-returns` keeps its bounds | **Missed** | A healthy worker waited 1.9 s, against 1. The feed's p99 was 15 s, against 5 |
 | `thousand-nodes` keeps its bounds | **Missed** | A takeover took 14.0 s, against 13 |
-| `three-zones` has a p50 of 8 ms | **Missed** | 11.1; see [where it waits](where-zones-wait.md) |
+| `three-zones` has a p50 of 8 ms | **Missed** | 11.1; see [where it waits](../where-zones-wait.md) |
 | It has a p99 of 20 ms, and 330 bytes between zones for an event | Met, in one run | 18.2 ms and 304 bytes |
 | `harborline-shared` takes half the CPU, with a p99 that is 1.5 times lower | Not measured at this commit | [Earlier](figures-before-version-5.md#on-one-machine) |
-| A lone append is no slower | Not measured at this commit | [Earlier](lone-append.md) |
-| Gateways on four cores carry twice the rate | Not measured at this commit | [Earlier](ten-milliseconds.md#result) |
-| With 2,000 worker processes, the nodes use 1.5 times less CPU | Not measured at this commit | [Earlier](spacing-rounds.md) |
+| A lone append is no slower | Not measured at this commit | [Earlier](../lone-append.md) |
+| Gateways on four cores carry twice the rate | Not measured at this commit | [Earlier](../ten-milliseconds.md#result) |
+| With 2,000 worker processes, the nodes use 1.5 times less CPU | Not measured at this commit | [Earlier](../spacing-rounds.md) |
 | Ten times the rate of NATS and etcd, with a connection for each worker | Not measured at this commit | [Earlier](figures-before-version-5.md#beside-nats-and-etcd) |
-| Python and TypeScript fleets pass a smaller `doors-fail` | Not measured at this commit | [Earlier](last-waiters.md) |
-| An overload ends in time with a quarter of the cores taken away | Not measured at this commit | [Earlier](losing-a-door.md) |
-| Round trips for an append, and one shard's rate at 80 ms | Not measured at this commit | Earlier: [round trips](round-trips.md), [rate](one-credit.md) |
+| Python and TypeScript fleets pass a smaller `doors-fail` | Not measured at this commit | [Earlier](../last-waiters.md) |
+| An overload ends in time with a quarter of the cores taken away | Not measured at this commit | [Earlier](../losing-a-door.md) |
+| Round trips for an append, and one shard's rate at 80 ms | Not measured at this commit | Earlier: [round trips](../round-trips.md), [rate](../one-credit.md) |
 
-This commit was not timed in turn with [the baseline](baseline.md), 66848f54. The runs on separate machines have [their own entry](fleet-on-separate-machines.md).
+This commit was not timed in turn with [the baseline](../baseline.md), 66848f54. The runs on separate machines have [their own entry](../fleet-on-separate-machines.md).
 
 ## `harborline`
 
@@ -50,7 +50,7 @@ This commit was not timed in turn with [the baseline](baseline.md), 66848f54. Th
 | 038032ff | 0.0 | 64 | 349 | 541 | 1,973 | 198 | 224 | 211 | 9.0 | 14.5 | 11.9 | 1,173 | 72 |
 | e48fa161 | 0.0 | 5.6 | 10.9 | 14.9 | 31 | 11.2 | 16.2 | 8.8 | 8.9 | 13.3 | 9.4 | 1,410 | 96 |
 
-One figure is worse: a newly sealed event takes a third more disk, since it is [merged later](merging-once.md). The nodes also wrote 751 to 765 bytes for an event, against 571 to 620.
+One figure is worse: a newly sealed event takes a third more disk, since it is [merged later](../merging-once.md). The nodes also wrote 751 to 765 bytes for an event, against 571 to 620.
 
 ## `doors-fail`
 
