@@ -410,7 +410,7 @@ once another has taken that id and so can overtake it. An id that only one proce
 ## One of two addresses is paused
 
 `NoKeyIsSentBeforeTheRevocationsAreKnown` demanded that a client start with a sound address and a paused one. [That was the hole](asking-before-the-key.md#the-fallback-that-we-deleted), so the rule now demands that a client wait there.
-It must still start with one of two absent, and with one of three or four paused. This change came after the reading below.
+It must still start with one of two absent, and with one of three or four paused. [The last reading](#a-reading-of-the-last-fixes) covers this change.
 
 ## A second reading of all changes since daddc1d4
 
@@ -456,7 +456,7 @@ The eight promises are unchanged. Three weaker ones on availability were decided
 
 Three assumptions go beyond that list.
 
-- **A new client still goes on after 5 s if half of its addresses are silent.** With two addresses, a revoked node and a paused one, it sends its key. The aim had been to delete that fallback. The page advises three addresses.
+- A new client still went on after 5 s if half of its addresses were silent. That fallback [has since been deleted](#one-of-two-addresses-is-paused).
 - A Go client of 0.5.0 can still confirm lost events by itself. That was half of a listed loss, and no trial shows it.
 - A record that stops for good within 5 s of an image has gone back with it. Only the model shows that.
 
@@ -477,3 +477,32 @@ Each ran once, with today's cluster and drivers.
 | `AnEmptyOwnPositionMeansTheBeginning`, `ABalancerWithManyDoorsServesAfterARevocation` | Passes | Passes | Passes | Passes |
 
 The last row is no surprise: the servers make the one refusal, and the other rule guards against a side effect of a fix. But the rule on breaking shows no fault of a released client.
+
+## A reading of the last fixes
+
+Another reader, who wrote none of them, read the commits from d4aeed1d to e64dfcd8, six earlier ones that nobody had checked, and all changes to `internal/guard` since daddc1d4. These verdicts are by reading. No seed or workload was eased.
+
+| Test | Verdict |
+| --- | --- |
+| `NoKeyIsSentBeforeTheRevocationsAreKnown` | Stricter about the key, with three more cases. **Weaker about starting, on purpose:** it no longer demands a start with one of two addresses paused, which was the hole |
+| `ageOut` and its three earlier tests | As strict. They sleep for the same time in steps, with a leap of zero |
+| `TestServersThatAnEarlierReleaseFoundedStart` | As strict. Its servers now have an empty record in place of none, which is the case that the fix could break |
+| `TestAFollowerThatKeepsItsClockHoldsNoTimeBackAtAll` | It restores what it claims: a pause or a cut may cost nothing |
+| `TestARepeatThatCannotBeComparedIsNotConfirmed`, `TestARetryIsConfirmedThoughTheInboxHasNoRunningChecksum` | Stricter. Both have their lost checks back |
+| `TestKnownIssuesAndTrialsAreInStep`, `TestRollingUpgrade`, `TestCoresAreHeldAndTaken` and the conformance drivers | As strict. A doubled line went, helpers moved, and the drivers still start at 1 by default |
+| `TestOnlyACrowdIsDrained`, `AHungDoorThatHasOnlyTheAppendsIsLeft`, `TestAKeyInTheWrongPlaceIsNotRepeated`, `TestScenarios` | Stricter, by added cases |
+| The lab's limits | A start may stall for 30 minutes only in a scenario with a past, and no earlier scenario has one |
+
+Three new checks show less than their names say.
+
+- `TestOnlyACrowdIsDrained` takes `Ready` for what the door's own clients hear. But the TypeScript client probes `/readyz`, and so may any caller over HTTP. They now hear that a gateway which drains is not ready.
+- `TestALockOnItsUnitsFolderHoldsUpNoCommand` takes no lock at all in a unit with no limits. There, only plain folders meet `lockOthers`.
+- `TestADoorWithAFrozenClockAnswersATrim` has a server that is known to be down. The wait for one that has only just gone silent still runs on the frozen clock.
+
+Three trials on one real server led to corrections of the manual.
+
+| Trial | Result |
+| --- | --- |
+| At version 6, a call over HTTP without `replay` starts at 30 of 50 with 20 other events, the same 50th and a new one | It gets `uncompared: true`, and the next call gets `false`, which the API's comment calls a confirmation. The 20 are not stored. Version 7 refuses the call |
+| At version 7, `publish --from 30` of 0.6.0 sends the same | It exits with 0, and says that it left out 20 lines. The assumptions had named only 0.5.0 |
+| A server of 0.6.0 restarts with neither witness nor record | It serves on 0.6.0, and waits for a vouch on 0.7.0. The changelog had that step after the restarts |
