@@ -47,3 +47,8 @@ systemd takes death by SIGHUP or SIGTERM for a clean exit, so `Restart=on-failur
 It compared sure servers with a majority of `members`, for equality. Both sides counted learners. With three of five voters and an unsure learner, it compared 3 with 4, and was silent
 during the very replacement in which it matters. Changing `==` to `<=` would page during every long replacement of one dead server of five. So servers now report `voter` and `voters`.
 The first version of those trusted the config file's list, by which a server that had not yet joined called itself a voter. A test on a running cluster caught that.
+
+## A draining gateway stays ready
+
+A load balancer outside Kubernetes keeps sending clients to a gateway that drains, so for a while its `/readyz` failed during the drain. That was undone.
+The TypeScript client probes `/readyz` after any late answer, as the rules for a client advise, and leaves at once if it fails. A loaded crowd would then have left together, which the drain is there to prevent.

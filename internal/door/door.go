@@ -107,7 +107,7 @@ type Door struct {
 	recoveryFloor uint64 // as in a Welcome
 	slowDoors     []string
 	slowFor       time.Duration // how long this door has been among them
-	draining      atomic.Bool   // see Drain
+	draining      bool          // see Drain
 	untold        []*conn       // those that have yet to be sent the latest welcome
 	// toldSpreadMs is the least spread that a client may have been told last.
 	toldSpreadMs uint32

@@ -1,7 +1,6 @@
 package door
 
 import (
-	"errors"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -16,17 +15,6 @@ const (
 	LongestDrain = time.Minute
 )
 
-var errDraining = errors.New("the gateway is stopping, and sends its clients to the others")
-
-// ReadyForMore is Ready for a load balancer, which should give no new client to a door that drains.
-// The door's own clients must still find it ready, or they would all leave at once.
-func (d *Door) ReadyForMore() error {
-	if d.draining.Load() {
-		return errDraining
-	}
-	return d.Ready()
-}
-
 // Drain has a crowd of clients leave at leisure, as for a slow door, so that their handshakes do not swamp the other doors.
 // It serves them meanwhile, and returns once the rest are few enough to leave at once, or have had their time.
 func (d *Door) Drain() {
@@ -40,7 +28,7 @@ func (d *Door) Drain() {
 	}
 	d.mu.Lock()
 	clients, spread := d.inUse(), d.spread()
-	d.draining.Store(true)
+	d.draining = true
 	d.leaveMs.Store(uint32(spread.Milliseconds()))
 	d.tellAll()
 	d.mu.Unlock()

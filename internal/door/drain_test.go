@@ -1,7 +1,6 @@
 package door
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -22,9 +21,6 @@ func TestOnlyACrowdIsDrained(t *testing.T) {
 		r.door.Drain()
 	}()
 	r.until("it asks its clients to leave", func() bool { return r.door.LeaveWithinMs() > 0 })
-	if own, balancers := r.door.Ready(), r.door.ReadyForMore(); errors.Is(own, errDraining) || !errors.Is(balancers, errDraining) {
-		t.Errorf("its clients are told %v, and a load balancer %v", own, balancers)
-	}
 	for range few / ToldInABeat {
 		r.door.tellMore()
 	}

@@ -68,7 +68,7 @@ func (d *Door) Revocations() *pb.Revocations {
 // Telling a crowd is work that makes a door slow, or keeps it so. So the word must first stand for a quarter of the time that they take to leave.
 func (d *Door) followSlowness(passed time.Duration) (changed bool) {
 	was := d.leaveMs.Load() > 0
-	if d.calledSlow.Store(slices.Contains(d.slowDoors, d.welcome.GetSelf())); !d.calledSlow.Load() && !d.draining.Load() {
+	if d.calledSlow.Store(slices.Contains(d.slowDoors, d.welcome.GetSelf())); !d.calledSlow.Load() && !d.draining {
 		d.slowFor = 0
 		d.leaveMs.Store(0)
 		return was

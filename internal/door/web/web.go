@@ -55,7 +55,7 @@ func Start(c Config) *Site {
 	})
 	serveStatusPage(mux)
 	serveStandardGRPC(mux, c.Door, c.Clock)
-	c.serveProbes(mux, c.Door.ReadyForMore)
+	c.serveProbes(mux, c.Door.Ready)
 	return c.start(mux)
 }
 
