@@ -15,11 +15,13 @@ var ErrNoCgroup = errors.New("the command can have no cgroup")
 // commandCgroup begins the name of a command's cgroup.
 const commandCgroup = "driftproof-run-"
 
-// ownCgroup returns the folder of this process's cgroup of version 2.
-func ownCgroup() (string, error) {
+// unitCgroup returns the folder below which commands get their cgroups. It is this process's cgroup of version 2, unless
+// another command has moved this process aside.
+func unitCgroup() (string, error) {
 	list, _ := os.ReadFile("/proc/self/cgroup") // a system without it has none
 	if _, path, found := strings.Cut("\n"+string(list), "\n0::"); found {
 		path, _, _ = strings.Cut(path, "\n")
+		path = strings.TrimSuffix(path, "/"+othersCgroup) // which may be gone by now
 		for _, mount := range []string{"/sys/fs/cgroup", "/sys/fs/cgroup/unified"} {
 			if _, err := os.Stat(filepath.Join(mount, path, "cgroup.controllers")); err == nil {
 				return filepath.Join(mount, path), nil
@@ -27,15 +29,6 @@ func ownCgroup() (string, error) {
 		}
 	}
 	return "", errors.New("the system has none of version 2")
-}
-
-// unitCgroup returns the folder below which commands get their cgroups.
-func unitCgroup() (string, error) {
-	own, err := ownCgroup()
-	if filepath.Base(own) == othersCgroup {
-		return filepath.Dir(own), err
-	}
-	return own, err
 }
 
 // CheckCgroup returns an error that matches ErrNoCgroup if this process can make no cgroup for a command.

@@ -2679,6 +2679,7 @@ type PublishResponse struct {
 	Mark string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The inbox has these numbers, but compares their events only when a later call reaches its latest. Until an answer
 	// has this false, they are not confirmed. A door of 0.6.0 never sets it, and so says nothing of its repeats.
+	// Before cluster version 7, no later answer confirms the repeats of a call without `replay`.
 	Uncompared    *bool `protobuf:"varint,5,opt,name=uncompared,proto3,oneof" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,3 +33,16 @@ Every answer was right in all twelve runs, and no healthy lease was lost.
 
 The start is no slower here, so the simulation's prediction does not hold with this many cores. It is still four to five times its target.
 The waits overlap. Two of the three new runs of `harborline` were about 1 ms slower at the median than the two quiet old ones, and three runs cannot tell that from noise.
+
+## Again, with no fallback in the revocation check
+
+| `harborline` | 0.6.0 | e64dfcd8 |
+| --- | --- | --- |
+| Steal, % | 7.9, 0.2, 0.3 | 1.2, 0.4, 0.3 |
+| Start, s | 53.1, 44.0, 46.1 | 52.8, 45.5, 42.9 |
+| p50, ms | 37.2, 7.4, 7.2 | 9.0, 8.0, 7.6 |
+| p99, ms | 267, 16.6, 14.4 | 23.5, 18.7, 16.2 |
+| The nodes' CPU for an event, µs | 27.2, 27.1, 26.1 | 27.1, 27.3, 26.8 |
+
+These six runs were right too, and lost no lease. Over both series, the quiet runs of 0.6.0 have medians of 7.2 to 7.6 ms, and the new ones of 7.1 to 8.9.
+So the fixes may have cost about half a millisecond. Nobody has looked for where.
