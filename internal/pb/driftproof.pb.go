@@ -1423,7 +1423,10 @@ type SessionUpdate struct {
 	// Acquire: the cluster knows further and places_behind.
 	SeveralPlaces bool `protobuf:"varint,5,opt,name=several_places,json=severalPlaces,proto3" json:"several_places,omitempty"`
 	// Open: the epoch in which the session's leases are granted, for Settle.
-	Epoch         uint64 `protobuf:"fixed64,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"fixed64,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Open and renew: a door that renewals crowd asks for the next one this long after the request was sent, or somewhat sooner.
+	// It is at most half of hold_ms. With 0, renew after a third of the lease.
+	RenewAfterMs  uint32 `protobuf:"varint,7,opt,name=renew_after_ms,json=renewAfterMs,proto3" json:"renew_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1496,6 +1499,13 @@ func (x *SessionUpdate) GetSeveralPlaces() bool {
 func (x *SessionUpdate) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SessionUpdate) GetRenewAfterMs() uint32 {
+	if x != nil {
+		return x.RenewAfterMs
 	}
 	return 0
 }
@@ -6860,14 +6870,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fKIND_REFUSED\x10\x05\x12\x12\n" +
 	"\x0eKIND_WITHDRAWN\x10\x06\x12\x12\n" +
 	"\x0eKIND_ROLL_CALL\x10\a\x12\x10\n" +
-	"\fKIND_RETIRED\x10\b\"\xe2\x01\n" +
+	"\fKIND_RETIRED\x10\b\"\x88\x02\n" +
 	"\rSessionUpdate\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12%\n" +
 	"\x0eseveral_places\x18\x05 \x01(\bR\rseveralPlaces\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x06R\x05epoch\"\xa1\x02\n" +
+	"\x05epoch\x18\x06 \x01(\x06R\x05epoch\x12$\n" +
+	"\x0erenew_after_ms\x18\a \x01(\rR\frenewAfterMs\"\xa1\x02\n" +
 	"\rAppendRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x1e\n" +
 	"\bshard_id\x18\x02 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
