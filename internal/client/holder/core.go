@@ -111,11 +111,9 @@ type Core struct {
 func New(host Host, random *rand.Rand) *Core {
 	c := &Core{host: host, rand: random, gridOrigin: clock.Instant(random.Int64N(int64(time.Hour))), bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
-	c.window.batches = make([]batch, 1) // batchID 0 stands for none
-	c.settling.timer.fire = c.settle
+	c.initSender()
 	c.watch.timer.fire, c.path.loss.timer.fire, c.path.opening.timer.fire = c.checkDoor, c.checkPath, c.tryOpening
 	c.timers.init(&c.watch.timer, &c.path.loss.timer)
-	c.window.nextPacket.fire = c.sendReady
 	return c
 }
 
@@ -182,11 +180,7 @@ func (c *Core) Connected() {
 	}
 	c.connected = true
 	c.watch.progressAt = c.now
-	c.window.pacing = pacing{}
-	c.stop(&c.window.nextPacket)
-	for _, f := range c.window.flows {
-		f.newDoor()
-	}
+	c.senderMoved()
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}
@@ -223,15 +217,6 @@ func (c *Core) Frame(t wire.Type, body []byte) error {
 // take is for a frame that came on the connection or on the path.
 func (c *Core) take(t wire.Type, body []byte) (err error) {
 	switch t {
-	case wire.TypeAcks:
-		c.window.fetchLeases(body)
-		for len(body) > 0 {
-			var ack wire.Ack
-			if ack, body, err = wire.ParseAck(body); err != nil {
-				return err
-			}
-			c.Ack(ack)
-		}
 	case wire.TypeNotices:
 		for len(body) > 0 {
 			var n wire.Notice
@@ -240,21 +225,10 @@ func (c *Core) take(t wire.Type, body []byte) (err error) {
 			}
 			c.Notice(n)
 		}
-	case wire.TypeCredit:
-		credit, err := wire.ParseCredit(body)
-		if err != nil {
-			return err
-		}
-		f := c.flowTo(uint8(credit.Set)) // it rises only ahead of acks, which make use of it
-		f.credit, c.window.mark = credit.Bytes, credit.Mark
-	case wire.TypeHeld:
-		p := &c.window.pacing
-		if p.held, err = wire.ParseHeld(body); err != nil {
-			return err
-		}
-		p.told = true
 	case wire.TypeProbed:
 		c.probed(wire.ParseProbed(body))
+	default:
+		return c.senderFrame(t, body)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func (c *Core) reliesOnDatagrams() bool {
 
 // overloaded reports whether such a client's appends queue, at a door that it still hears.
 func (c *Core) overloaded() bool {
-	return (c.delay.is >= overloadFrom || c.window.pacing.spacing > 0 && c.Door() == DoorWell) &&
+	return (c.delay.is >= overloadFrom || c.isPaced() && c.Door() == DoorWell) &&
 		c.reliesOnDatagrams() && c.connected && c.now.Sub(c.watch.heardAt) < longestSilence
 }
 

@@ -152,7 +152,9 @@ func (c *Core) checkPath() {
 		}
 	}
 	if lost != 0 {
-		c.window.pacing.lost = p.limit < wire.LastWindowSlot && !c.blamesPath()
+		if p.limit < wire.LastWindowSlot && !c.blamesPath() {
+			c.senderLost()
+		}
 		if p.limit = max(p.limit/2, 1); !c.overloaded() || c.blamesPath() { // a full door drops datagrams, and the connection would cost it more
 			s.debt += failureDebt
 		}

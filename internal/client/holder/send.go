@@ -64,13 +64,7 @@ func (w *window) fetchLeases(acks []byte) {
 // Ack takes the answer to one copy of an append.
 func (c *Core) Ack(ack wire.Ack) {
 	w, slot := &c.window, wire.WindowSlotOf(ack.Tag)
-	// A door that is cut off refuses by itself. And answers on the path must not hide that the connection has stalled.
-	if ack.Status != wire.Busy && ack.Status != wire.SetStopped && (slot == 0 || w.inFlight == c.path.bytes && c.calls.overdue == 0) {
-		w.movedAt, c.watch.progressAt = c.now, c.now
-		if c.watch.unsound > 0 && ack.Status != wire.DiskFull && (slot == 0 || c.path.own) {
-			c.led()
-		}
-	}
+	c.noteAck(ack)
 	at := ack.Tag &^ aboutCopy
 	if uint64(at) >= uint64(len(w.batches)) {
 		return
@@ -83,12 +77,10 @@ func (c *Core) Ack(ack wire.Ack) {
 	f, latest := w.flows[b.sentBy], slot == b.slot
 	if latest && b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
 		f.answered(b, ack.Status == wire.Stored, c.now)
-		if f.behindCrowd = 0; c.overload.inCrowd {
+		if f.behindCrowd = 0; c.inCrowd() {
 			f.behindCrowd = f.queued
 		}
-		c.delay.answered(b.sentAt, c.now)
-		c.path.loss.roundTrip = min(c.path.loss.roundTrip, c.now.Sub(b.sentAt))
-		c.noteQueue(f.queued, b.sentAt)
+		c.noteAnswer(b, f.queued)
 		w.pacing.answered(b.sentAt, c.now)
 		if w.pacing.toldAt == c.now && f.queued < overloadFrom { // fewer packets would not shorten the door's wait for the cluster
 			f.queued = max(f.queued-w.pacing.held, 0)
@@ -96,9 +88,8 @@ func (c *Core) Ack(ack wire.Ack) {
 	}
 	switch ack.Status {
 	case wire.Stored:
-		if f.pause, f.storedAt = min(f.pause, firstPause), c.now; slot == 0 || !c.awaitsConnection() {
-			w.storingAt = c.now
-		}
+		f.pause, f.storedAt = min(f.pause, firstPause), c.now
+		c.noteStored(slot)
 		for b.lease != nil && !w.batches[l.head].rejected {
 			c.answer(l, Stored, nil)
 		}
@@ -130,7 +121,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	}
 	c.sendReady()
 	c.send(l)
-	c.unwatchIfIdle()
+	c.endWaitIfIdle()
 }
 
 // send sends what the lease may send now, and sees to it that the rest is sent later.
@@ -158,8 +149,7 @@ func (c *Core) send(l *Lease) {
 			return
 		}
 		if wasIdle {
-			w.movedAt = c.now
-			c.watchBy(c.now.Add(overdueAfter))
+			c.beginWait()
 		}
 		at, b := l.unsent, &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
@@ -289,7 +279,7 @@ func (c *Core) sweepForgotten() {
 		return
 	}
 	for at := range c.window.batches {
-		if b := &c.window.batches[at]; b.inFlight && b.slot == 0 && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+		if b := &c.window.batches[at]; b.inFlight && b.slot == 0 && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.servedAt().Sub(b.sentAt) > forgottenAfter {
 			c.refused(b, firstPause)
 			c.send(b.lease)
 		}

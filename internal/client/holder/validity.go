@@ -123,7 +123,7 @@ func (c *Core) distance() time.Duration {
 	if c.overload.inCrowd {
 		return 0
 	}
-	return min(c.window.pacing.quickest[0], c.window.pacing.quickest[1], farthestTrip)
+	return min(c.quickestTrip(), farthestTrip)
 }
 
 // renewalGap returns the usual time from one renewal to the next.
@@ -152,7 +152,7 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 		c.delay.answered(r.sentAt, c.now)
 	}
 	s.noteAnswerTo(r.sentAt)
-	c.window.pacing.noteTrip(c.now.Sub(r.sentAt))
+	c.senderTrip(c.now.Sub(r.sentAt))
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
 		c.Cancel(v.unanswered[0].call)
 		v.unanswered = slices.Delete(v.unanswered, 0, 1)

@@ -128,9 +128,7 @@ func (c *Core) probed(answer wire.Probed) {
 	c.heard()
 	w := &c.watch
 	if !answer.HoldsAppends {
-		for _, f := range c.window.flows {
-			f.passedUpTo = max(f.passedUpTo, w.probedAt)
-		}
+		c.doorHoldsNothingBefore(w.probedAt)
 	}
 	if w.probing {
 		c.delay.probedAt, c.delay.probeTrip = w.probedAt, c.now.Sub(w.probedAt)
@@ -220,13 +218,6 @@ func (c *Core) resetWatch() {
 	}
 	w.verdict, w.overdue, w.behindFrame, w.leaderless = DoorWell, false, false, false
 	c.stop(&w.timer)
-}
-
-// unwatchIfIdle spares a client whose appends are answered in time from any wake-up.
-func (c *Core) unwatchIfIdle() {
-	if c.window.inFlight == 0 && c.calls.overdue == 0 && !c.watch.inDoubt() {
-		c.resetWatch()
-	}
 }
 
 func (c *Core) checkDoor() {
