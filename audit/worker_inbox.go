@@ -39,14 +39,17 @@ func (w *workerCmd) produce(ctx context.Context) error {
 			return w.publish(ctx, client, first, end)
 		}
 		err := w.rec.throughVouches("worker-errors", func() error {
-			if err := publish(first); err == nil || !strings.Contains(err.Error(), "cannot compare") {
-				return err
+			refusal := publish(first)
+			if refusal == nil || first == 1 || !strings.Contains(refusal.Error(), "cannot compare") {
+				return refusal
 			}
 			resumed, err := client.NewProducer(ctx, inboxName, driftproof.ProducerOptions{ID: w.Name, Resume: true})
 			if err != nil {
 				return err
+			} else if first >= resumed.Next()-1 {
+				return refusal
 			}
-			return publish(max(resumed.Next()-1, 1))
+			return publish(resumed.Next() - 1)
 		}, driftproof.ErrConflict) // a recovery stops a named producer
 		if err != nil {
 			return err

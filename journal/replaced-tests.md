@@ -506,3 +506,11 @@ Three trials on one real server led to corrections of the manual.
 | At version 6, a call over HTTP without `replay` starts at 30 of 50 with 20 other events, the same 50th and a new one | It gets `uncompared: true`, and the next call gets `false`, which the API's comment calls a confirmation. The 20 are not stored. Version 7 refuses the call |
 | At version 7, `publish --from 30` of 0.6.0 sends the same | It exits with 0, and says that it left out 20 lines. The assumptions had named only 0.5.0 |
 | A server of 0.6.0 restarts with neither witness nor record | It serves on 0.6.0, and waits for a vouch on 0.7.0. The changelog had that step after the restarts |
+
+## Two eased tests, made strict again
+
+The lab again gives a node 3 s for its metrics.
+
+The simulation's producers were excused a refusal of repeats whenever their id was shared. That had been widened to an id's first owner after seeds 51 and 119 failed, on a guess at the cause.
+Now each refusal is judged. Another process must have sent the event without which the repeats could have been compared, and the inbox must have that event at the end.
+Both seeds pass four times each, with 10 to 42 such refusals in a run, so the guess was right. The audit's producers no longer pass over "cannot compare" at number 1 or at the inbox's latest event.

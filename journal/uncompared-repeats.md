@@ -58,3 +58,16 @@ By then the door may have stored the new events of that one call, behind repeats
 
 A retry without a mark stays refused if its call was stored before version 7, or began with repeats. In the first case nothing is left to compare it with.
 In the second, the publish's head would have to carry the call's start, which is a change of format for a fault that loses nothing.
+
+## The Go client of 0.6.0
+
+That client confirms repeats in its own process, from the answer to `FindInbox`, and sends nothing that a door could refuse. These ways to stop it were weighed against its source, and none was built.
+
+| The door | Against it |
+| --- | --- |
+| Refuses it the look-up of any id that has events | `Resume` asks the same question, and so does a healthy producer after a lost answer. Every failover would stop those |
+| Says that all earlier events are `doubted`, which makes it refuse repeats | `Resume` would work. But a retry is a repeat too, so a failover would still stop it |
+| Doubts only the events before the last publish | It has many publishes on their way, so its retry begins before that one |
+| Doubts them only when the id has been idle | A source that is restarted at once would still lose events, and a replay from 1, which that release's manual advises, would fail |
+
+So the fault stays in the known issues for as long as that client can connect. We had first written it as an assumption, which it is not.

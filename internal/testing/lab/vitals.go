@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	mib = 1 << 20
-	// scrapeTimeout is only for a node that hangs. On a starved machine, one that works can take several seconds.
-	scrapeTimeout = DrainLimit
+	mib           = 1 << 20
+	scrapeTimeout = 3 * time.Second
 )
 
 // checkup is what a node said of itself at the start of the timed part, or after its end.

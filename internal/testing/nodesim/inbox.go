@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,48 @@ type published struct {
 	confirmed map[string]uint64 // one past each producer's last
 	places    map[string]place  // by payload; the token stands for the partition
 	payloads  map[place]string
+	// overtaken has each refusal to confirm repeats. It is right only if the inbox has a certain later event, from another process.
+	overtaken []overtaken
+}
+
+type overtaken struct {
+	producer string
+	number   uint64 // of that event
+	refusal  error
+}
+
+// neededToCompare reports whether the error refuses repeats for want of a comparison, and what the inbox must have for that to be right.
+func neededToCompare(producer *driftproof.Producer, first uint64, err error) (number uint64, refused bool) {
+	if producer == nil || !errors.Is(err, driftproof.ErrConflict) {
+		return 0, false
+	} else if first > 1 && strings.Contains(err.Error(), "cannot compare") {
+		return first + 1, true // the inbox's latest event is always compared
+	}
+	return producer.Next(), producer.Uncompared() > 0 && strings.Contains(err.Error(), "were not compared")
+}
+
+// processesByID has every process that has used each id.
+type processesByID struct {
+	mu  sync.Mutex
+	all map[string][]*driftproof.Producer
+}
+
+func (p *processesByID) add(producer *driftproof.Producer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.all == nil {
+		p.all = map[string][]*driftproof.Producer{}
+	}
+	if producer != nil {
+		p.all[producer.ID()] = append(p.all[producer.ID()], producer)
+	}
+}
+
+func (p *processesByID) anotherSent(than *driftproof.Producer, number uint64) bool {
+	p.mu.Lock()
+	all := p.all[than.ID()]
+	p.mu.Unlock()
+	return slices.ContainsFunc(all, func(other *driftproof.Producer) bool { return other != than && other.Next() > number })
 }
 
 func publishedEvent(producer string, number uint64) driftproof.Message {
@@ -38,20 +81,21 @@ func (w *world) produce(name string) {
 	ctx, d := context.Background(), newDice(w.seed, name)
 	p, c := w.newClient(name)
 	ids := []string{name}
-	var mustResume, shared sync.Map
-	isShared := func(id string) bool { _, is := shared.Load(id); return is }
+	var mustResume sync.Map
+	var processes processesByID
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for p.rest(w.loaded, d.upTo(500*time.Millisecond)) {
 		id := pick(d, "", name, ids[max(len(ids)-1-d.IntN(4), 0)])
-		shared.Store(id, true)
 		var producer *driftproof.Producer
 		var options driftproof.ProducerOptions
 		earlier := w.recoveries.count()
 		mayStop := func(err error) bool {
-			// Only a process that shares its id with another meets repeats that it cannot compare, or stops among them. The next then resumes.
-			if producer != nil && isShared(producer.ID()) && errors.Is(err, driftproof.ErrConflict) &&
-				(options.First > 1 && strings.Contains(err.Error(), "cannot compare") || strings.Contains(err.Error(), "were not compared") && producer.Uncompared() > 0) {
+			// Only a process that another has overtaken meets repeats that it cannot compare, or stops among them. The next then resumes.
+			if number, refused := neededToCompare(producer, options.First, err); refused && processes.anotherSent(producer, number) {
+				w.inbox.mu.Lock()
+				defer w.inbox.mu.Unlock()
+				w.inbox.overtaken = append(w.inbox.overtaken, overtaken{producer.ID(), number, err})
 				mustResume.Store(producer.ID(), true)
 				return true
 			} else if id != name {
@@ -67,6 +111,7 @@ func (w *world) produce(name string) {
 			options = driftproof.ProducerOptions{ID: id, Resume: true}
 		}
 		producer, err := c.NewProducer(ctx, inboxName, options)
+		processes.add(producer)
 		for n := pick(d, 1, 5, 20); n > 0 && err == nil; n-- {
 			err = producer.Send(ctx, publishedEvent(producer.ID(), producer.Next()))
 			p.rest(ctx, d.upTo(time.Microsecond, 20*time.Millisecond))
@@ -132,5 +177,10 @@ func (w *world) checkInbox(c *driftproof.Client) {
 			w.failf("promise 1: %d events of %s were confirmed, and the inbox has %d of its first %d", next-1, producer, count[producer], highest[producer])
 		}
 	}
-	w.notef("the inbox has %d events of %d producers", len(w.inbox.places), len(count))
+	for _, o := range w.inbox.overtaken {
+		if highest[o.producer] < o.number {
+			w.failf("promise 6: the inbox lacks event %d of %s, so it could have compared the repeats: %v", o.number, o.producer, o.refusal)
+		}
+	}
+	w.notef("the inbox has %d events of %d producers, and %d processes were overtaken", len(w.inbox.places), len(count), len(w.inbox.overtaken))
 }

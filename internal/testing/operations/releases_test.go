@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/testing/releases"
 )
 
@@ -37,4 +39,17 @@ func startWithProgram(t *testing.T, program string, config local.Config, args ..
 	check(t, c.Start(deadline(t)))
 	c.healthy()
 	return c
+}
+
+// The command of 0.6.0 confirms repeats in its own process, from an answer that its resumes and retries need too.
+func TestKnownBugTheEarlierCommandConfirmsRepeatsThatItHasNotCompared(t *testing.T) {
+	c, earlier := startSets(t, local.Config{Servers: 1}), releases.Earlier(t)
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	publish := func(from, lines string) error {
+		cmd := exec.Command(earlier, "publish", "in", "--producer", "scans.csv", "--from", from)
+		cmd.Env, cmd.Stdin = c.env(), strings.NewReader(lines)
+		return cmd.Run()
+	}
+	check(t, publish("1", longHeader+"a\nb\nc\nd\n"))
+	knownbug.Expect(t, publish("17", "x\ny\n") == nil, "other lines were confirmed under numbers that were taken")
 }
