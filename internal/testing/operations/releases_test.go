@@ -51,5 +51,5 @@ func TestKnownBugTheEarlierCommandConfirmsRepeatsThatItHasNotCompared(t *testing
 		return cmd.Run()
 	}
 	check(t, publish("1", longHeader+"a\nb\nc\nd\n"))
-	knownbug.Expect(t, publish("17", "x\ny\n") == nil, "other lines were confirmed under numbers that were taken")
+	knownbug.Expect(t, publish("17", "x\ny\nz\nd\n") == nil, "other lines were confirmed under numbers that were taken")
 }
