@@ -14,7 +14,7 @@ import (
 )
 
 // ServeDatagrams takes renewals and appends from a port, in the background, until the door closes. What is not
-// authenticated gets no answer.
+// authenticated gets no answer, except a notice that its pass is outdated.
 func (d *Door) ServeDatagrams(port socket.Port) {
 	d.port = port
 	context.AfterFunc(d.ctx, port.Close)
@@ -122,18 +122,7 @@ func (d *Door) readOther(p socket.Packet) {
 		d.datagrams.Add(1)
 		d.onRenewal(r, p.Peer)
 	} else {
-		d.strayDatagrams.Add(1)
-	}
-}
-
-func (d *Door) learnPassSecrets(t *pb.Topology) {
-	d.passes.LearnAges(t.GetPassAges())
-	for _, secret := range t.GetKeptPassSecrets() {
-		d.passes.Learn(secret, false)
-	}
-	d.passes.Learn(t.GetPassSecret(), false)
-	if d.cfg.Voter != nil {
-		d.cfg.Voter.KeepPassSecret(t.GetPassSecret(), t.GetPassAges())
+		d.answerAboutPass(p)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -48,6 +49,8 @@ type Config struct {
 	Seeds []*pb.Member
 	Net   *transport.Network
 	TLS   *tls.Config // nil for none
+	// Credentials are those behind TLS. They may be nil.
+	Credentials *security.Node
 	// NeedsKeys lets no client in while the cluster has no keys.
 	NeedsKeys bool
 	// OnlyHTTP is set in a storage node, whose door only checks the keys of those who ask for its metrics.
@@ -59,8 +62,8 @@ type Config struct {
 
 // Voter is what a door needs of the server whose process it shares.
 type Voter interface {
-	// KeepPassSecret takes the secret that some server now has, and the ages that it knows, which must outlast a restart.
-	KeepPassSecret(secret []byte, ages datagram.Ages)
+	// KeepPassSecret takes the secret that some server now has, which must outlast a restart.
+	KeepPassSecret(secret []byte)
 	// Overloaded reports whether the server has lately been short of time to apply the log.
 	Overloaded() bool
 	// InReadersTurn runs work within the readers' share of the server's cores. reader, which is comparable, says whose time it is.
@@ -90,6 +93,7 @@ type Door struct {
 	keys                      *keys
 	sessions                  sessions
 	passes                    datagram.Issuer
+	revoked                   atomic.Pointer[[]uint64] // the holders that the leader last named
 	port                      socket.Port
 	paths                     paths
 	datagrams, strayDatagrams atomic.Uint64
@@ -130,6 +134,7 @@ func Start(cfg Config) *Door {
 	d.publishIntakes.New = func() any { return d.bundler.NewIntake(publishOutlet{}) }
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
+	d.learnOwnSecret()
 	d.announce(&pb.Topology{Members: cfg.Seeds})
 	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onAnyTopology, Members: d.announce, Leader: d.onLeader, Epoch: d.onEpoch,
 		Notices: d.sessions.notify, Shed: d.shed})
@@ -192,7 +197,7 @@ func (d *Door) onAnyTopology(t *pb.Topology) {
 }
 
 func (d *Door) onLeader(t *pb.Topology) {
-	d.passes.Learn(t.GetPassSecret(), true)
+	d.followLeadersPasses(t)
 	d.bundler.OnTopology(t)
 	d.claims.onTopology(t)
 }
@@ -213,7 +218,7 @@ func (d *Door) onBeat() {
 
 func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
-	d.passes.Age(time.Second)
+	d.learnOwnSecret()
 	d.cfg.Net.RefuseExpired(d.upstream.View().ExpiredBefore())
 	if now%(10*beatsPerSecond) == 0 {
 		d.expirePaths(now)

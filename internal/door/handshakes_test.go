@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -17,8 +16,8 @@ type fakeVoter struct{ overloaded bool }
 
 func (fakeVoter) InReadersTurn(_ context.Context, _ any, work func() error) error { return work() }
 
-func (fakeVoter) KeepPassSecret([]byte, datagram.Ages) {}
-func (v fakeVoter) Overloaded() bool                   { return v.overloaded }
+func (fakeVoter) KeepPassSecret([]byte) {}
+func (v fakeVoter) Overloaded() bool    { return v.overloaded }
 
 func TestHandshakesLeaveAnOverloadedVoterMostOfItsCores(t *testing.T) {
 	const each, lasts = time.Millisecond, time.Second

@@ -68,7 +68,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 	var made []*path
 	t.mu.Lock()
 	for _, o := range batch {
-		if !d.passes.TakesAppends(o.Ticket, false) || d.refusesPath(o.Ticket.KeyID(), o.Permit) {
+		if !d.passes.Takes(o.Ticket) || d.refusesPath(o.Ticket.KeyID(), o.Permit) {
 			continue
 		}
 		if old := t.byTicket[o.Ticket]; old != nil && o.Number <= old.number {
@@ -90,7 +90,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range made {
-		if p.opened == nil {
+		if p.opened == nil || !d.passes.Takes(p.ticket) { // its generation may have just ended
 			t.free = append(t.free, p.handle)
 			continue
 		}

@@ -76,16 +76,15 @@ func (t *paths) remove(p *path) {
 }
 
 // expirePaths forgets the paths that are unused, or that the door would no longer open.
-func (d *Door) expirePaths(now int64) {
+func (d *Door) expirePaths(now int64) (expired []*path) {
 	t := &d.paths
-	var expired []*path
 	t.mu.RLock()
 	for _, p := range t.byHandle {
 		if p == nil {
 			continue
 		}
 		p.mu.Lock()
-		if now > p.usedAt+int64(datagram.PathLifetime/beat) || p.Spent() || !d.passes.TakesAppends(p.ticket, true) || d.refusesPath(p.keyID, p.permit) {
+		if now > p.usedAt+int64(datagram.PathLifetime/beat) || p.Spent() || !d.passes.Takes(p.ticket) || d.refusesPath(p.keyID, p.permit) {
 			expired = append(expired, p)
 		}
 		p.mu.Unlock()
@@ -99,6 +98,7 @@ func (d *Door) expirePaths(now int64) {
 			t.remove(p)
 		}
 	}
+	return expired
 }
 
 func (t *paths) count() int {

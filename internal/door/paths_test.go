@@ -150,27 +150,23 @@ func TestAnUnusedPathIsForgotten(t *testing.T) {
 	}
 }
 
-func TestAPathFromBeforeABarIsClosed(t *testing.T) {
+func TestABarEndsPassesAndPathsAtOnce(t *testing.T) {
 	r, opening := newPathRig(t)
-	r.door.passes.Learn(datagram.NewSecretOf(1), true)
-	r.arrive(opening, 1)
-	for range datagram.OutdatedPathsFor/time.Second + 1 {
-		if r.door.paths.count() != 1 {
-			t.Fatal("it is closed too early")
-		}
-		r.door.onSecond(0)
-	}
-	if r.door.paths.count() != 0 {
-		t.Fatal("it is still open")
-	}
-	r.arrive(opening, 1)
 	r.link.Renew(&pb.RenewRequest{Session: &pb.Session{Secret: 1}, Number: 1})
-	packet := make([]byte, datagram.MaxSize)
-	r.arrive(packet[:must(r.far.Read(packet))], 1)
-	<-r.servers[0].Bundles // the pass still keeps a lease
-	if r.door.Close(); len(r.sent) > 0 || r.door.paths.count() != 0 {
-		t.Error("the old pass has opened a path")
+	renewal := make([]byte, datagram.MaxSize)
+	renewal = renewal[:must(r.far.Read(renewal))]
+	notice := datagram.Notice(datagram.Ticket(opening[1:]), nil, 0)
+	wantNotice := func(after string) {
+		if got := (<-r.sent).Data; !bytes.Equal(got, notice) || r.door.paths.count() != 0 || r.door.datagrams.Load() != 0 {
+			t.Fatalf("after %s, the door has %d paths, and sends %x", after, r.door.paths.count(), got)
+		}
 	}
+	r.door.followLeadersPasses(&pb.Topology{PassSecret: datagram.NewSecretOf(1)})
+	wantNotice("the bar")
+	r.arrive(opening, 1)
+	wantNotice("an opening")
+	r.arrive(renewal, 1)
+	wantNotice("a renewal")
 }
 
 func TestTheRenewalsOfARevokedKeyDoNotReachTheLeader(t *testing.T) {

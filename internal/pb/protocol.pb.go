@@ -2476,7 +2476,13 @@ type Pass struct {
 	Ticket []byte `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Key    []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Lets the holder open a path for appends. Only doors can read it. It is empty if the API key cannot write.
-	Permit        []byte `protobuf:"bytes,3,opt,name=permit,proto3" json:"permit,omitempty"`
+	Permit []byte `protobuf:"bytes,3,opt,name=permit,proto3" json:"permit,omitempty"`
+	// With a permit, and with TLS: a pass that only this door can read. The client exchanges it here when this pass is outdated.
+	Spare *Pass `protobuf:"bytes,4,opt,name=spare,proto3" json:"spare,omitempty"`
+	// In a spare: the holder of the door's certificate.
+	Holder uint64 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`
+	// In the answer to an exchange: the holders of all revoked certificates.
+	Revoked       []uint64 `protobuf:"varint,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2528,6 +2534,27 @@ func (x *Pass) GetKey() []byte {
 func (x *Pass) GetPermit() []byte {
 	if x != nil {
 		return x.Permit
+	}
+	return nil
+}
+
+func (x *Pass) GetSpare() *Pass {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
+}
+
+func (x *Pass) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Pass) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -3814,8 +3841,6 @@ type Topology struct {
 	KeptPassSecrets [][]byte `protobuf:"bytes,71,rep,name=kept_pass_secrets,json=keptPassSecrets,proto3" json:"kept_pass_secrets,omitempty"`
 	// From version 6 on.
 	Revocations *Revocations `protobuf:"bytes,74,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	// Likewise: for how many seconds some generations of those secrets have been in force, at least.
-	PassAges map[uint64]uint32 `protobuf:"bytes,73,rep,name=pass_ages,json=passAges,proto3" json:"pass_ages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Likewise: the sender refuses every certificate that ended before this time, in Unix seconds.
 	ExpiredBefore int64 `protobuf:"varint,75,opt,name=expired_before,json=expiredBefore,proto3" json:"expired_before,omitempty"`
 	// Only a leader sends this: the client addresses of the doors that are much slower than the others.
@@ -3979,13 +4004,6 @@ func (x *Topology) GetKeptPassSecrets() [][]byte {
 func (x *Topology) GetRevocations() *Revocations {
 	if x != nil {
 		return x.Revocations
-	}
-	return nil
-}
-
-func (x *Topology) GetPassAges() map[uint64]uint32 {
-	if x != nil {
-		return x.PassAges
 	}
 	return nil
 }
@@ -4551,11 +4569,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"PayloadRef\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"H\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xab\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
-	"\x06permit\x18\x03 \x01(\fR\x06permit\"D\n" +
+	"\x06permit\x18\x03 \x01(\fR\x06permit\x12/\n" +
+	"\x05spare\x18\x04 \x01(\v2\x19.driftproof.internal.PassR\x05spare\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x18\n" +
+	"\arevoked\x18\x06 \x03(\x04R\arevoked\"D\n" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
 	"\tResponses\x12;\n" +
@@ -4650,7 +4671,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
 	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xb6\t\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xb5\b\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -4669,8 +4690,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vpass_secret\x18F \x01(\fR\n" +
 	"passSecret\x12*\n" +
 	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12<\n" +
-	"\vrevocations\x18J \x01(\v2\x1a.driftproof.v1.RevocationsR\vrevocations\x12H\n" +
-	"\tpass_ages\x18I \x03(\v2+.driftproof.internal.Topology.PassAgesEntryR\bpassAges\x12%\n" +
+	"\vrevocations\x18J \x01(\v2\x1a.driftproof.v1.RevocationsR\vrevocations\x12%\n" +
 	"\x0eexpired_before\x18K \x01(\x03R\rexpiredBefore\x12\x1d\n" +
 	"\n" +
 	"slow_doors\x18H \x03(\tR\tslowDoors\x12=\n" +
@@ -4680,14 +4700,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"barredKeys\x12:\n" +
 	"\tkey_rates\x18\xa4\x03 \x03(\v2\x1c.driftproof.internal.KeyRateR\bkeyRates\x122\n" +
 	"\x06epochs\x18d \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x12>\n" +
-	"\x05zones\x18( \x03(\v2(.driftproof.internal.Topology.ZonesEntryR\x05zones\x1a;\n" +
-	"\rPassAgesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a8\n" +
+	"\x05zones\x18( \x03(\v2(.driftproof.internal.Topology.ZonesEntryR\x05zones\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x01\x10\x02\"M\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\bI\x10J\"M\n" +
 	"\aKeyRate\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"g\n" +
@@ -4712,7 +4729,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -4752,193 +4769,192 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	nil,                            // 35: driftproof.internal.Welcome.ZonesEntry
 	(*LabelSurvey_Stretch)(nil),    // 36: driftproof.internal.LabelSurvey.Stretch
 	(*Placement_Node)(nil),         // 37: driftproof.internal.Placement.Node
-	nil,                            // 38: driftproof.internal.Topology.PassAgesEntry
-	nil,                            // 39: driftproof.internal.Topology.ZonesEntry
-	(*Revocations)(nil),            // 40: driftproof.v1.Revocations
-	(*OpenSessionRequest)(nil),     // 41: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 42: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 43: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 44: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 45: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 46: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 47: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 48: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 49: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 50: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 51: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 52: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 53: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 54: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 55: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 56: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 57: driftproof.v1.RevokeKeyRequest
-	(*LimitKeyRequest)(nil),        // 58: driftproof.v1.LimitKeyRequest
-	(*StampRequest)(nil),           // 59: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 60: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 61: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 62: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 63: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 64: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 65: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 66: driftproof.internal.SplitGroup
-	(*History)(nil),                // 67: driftproof.internal.History
-	(*Halt)(nil),                   // 68: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 69: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 70: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 71: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 72: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 73: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 74: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 75: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 76: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 77: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 78: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 79: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 80: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 81: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 82: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 83: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 84: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 85: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 86: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 87: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 88: driftproof.v1.Member
-	(*CompareRequest)(nil),         // 89: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 90: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 91: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 92: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 93: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 94: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 95: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 96: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 97: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 98: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 99: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 100: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 101: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 102: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 103: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 104: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 105: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 106: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 107: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 108: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 109: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 110: driftproof.internal.Epoch
+	nil,                            // 38: driftproof.internal.Topology.ZonesEntry
+	(*Revocations)(nil),            // 39: driftproof.v1.Revocations
+	(*OpenSessionRequest)(nil),     // 40: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 41: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 42: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 43: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 44: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 45: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 46: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 47: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 48: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 49: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 50: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 51: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 52: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 53: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 54: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 55: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 56: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 57: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 58: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 59: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 60: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 61: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 62: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 63: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 64: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 65: driftproof.internal.SplitGroup
+	(*History)(nil),                // 66: driftproof.internal.History
+	(*Halt)(nil),                   // 67: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 68: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 69: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 70: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 71: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 72: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 73: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 74: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 75: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 76: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 77: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 78: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 79: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 80: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 81: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 82: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 83: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 84: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 85: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 86: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 87: driftproof.v1.Member
+	(*CompareRequest)(nil),         // 88: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 89: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 90: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 91: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 92: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 93: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 94: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 95: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 96: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 97: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 98: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 99: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 100: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 101: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 102: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 103: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 104: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 105: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 106: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 107: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 108: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 109: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	35,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	40,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
-	41,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	42,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	43,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	44,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	45,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	46,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	47,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	48,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	49,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	50,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	51,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	52,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	53,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	54,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	55,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	56,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	57,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	58,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	39,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
+	40,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	41,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	42,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	43,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	44,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	45,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	46,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	47,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	48,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	49,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	50,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	51,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	52,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	53,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	54,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	55,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	56,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	57,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
 	24,  // 20: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
 	25,  // 21: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	59,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	60,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	61,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	62,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	58,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	59,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	60,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	61,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
 	18,  // 26: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
 	15,  // 27: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	23,  // 28: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	63,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	62,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
 	17,  // 30: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	64,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	63,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
 	19,  // 32: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
 	16,  // 33: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	65,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	66,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	67,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	68,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	64,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	65,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	66,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	67,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
 	18,  // 38: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
-	69,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	68,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
 	5,   // 40: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	70,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	71,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	72,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	73,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	74,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	75,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	76,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	77,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	78,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	79,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	80,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	81,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	82,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	83,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	84,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	85,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	86,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	69,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	70,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	71,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	72,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	73,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	74,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	75,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	76,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	77,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	78,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	79,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	80,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	81,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	82,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	83,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	84,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	85,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
 	26,  // 58: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	87,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	86,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
 	20,  // 60: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
 	8,   // 61: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
 	12,  // 62: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	80,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	88,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	79,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	87,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
 	13,  // 65: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
-	89,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	90,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	91,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	92,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	93,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	94,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	95,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	96,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	97,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	98,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	56,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	99,  // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	100, // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	88,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	89,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	90,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	91,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	92,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	93,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	94,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	95,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	96,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	97,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	55,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	98,  // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	99,  // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
 	27,  // 79: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	101, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	102, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	100, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	101, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
 	14,  // 82: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	103, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	104, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	105, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	102, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	103, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	104, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
 	6,   // 86: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
 	9,   // 87: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
 	7,   // 88: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
 	8,   // 89: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,   // 90: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,   // 91: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	90,  // 92: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	106, // 93: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	106, // 94: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
-	36,  // 95: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	37,  // 96: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
-	22,  // 97: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	28,  // 98: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	27,  // 99: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	56,  // 100: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	107, // 101: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	108, // 102: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	88,  // 103: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	109, // 104: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	40,  // 105: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
-	38,  // 106: driftproof.internal.Topology.pass_ages:type_name -> driftproof.internal.Topology.PassAgesEntry
+	9,   // 90: driftproof.internal.Pass.spare:type_name -> driftproof.internal.Pass
+	3,   // 91: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 92: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	89,  // 93: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	105, // 94: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	105, // 95: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
+	36,  // 96: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	37,  // 97: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
+	22,  // 98: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	28,  // 99: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	27,  // 100: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	55,  // 101: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	106, // 102: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	107, // 103: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	87,  // 104: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	108, // 105: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	39,  // 106: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
 	19,  // 107: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
 	32,  // 108: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
-	110, // 109: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	39,  // 110: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	88,  // 111: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	109, // 109: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	38,  // 110: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	87,  // 111: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
 	33,  // 112: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
 	113, // [113:113] is the sub-list for method output_type
 	113, // [113:113] is the sub-list for method input_type
@@ -5061,7 +5077,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -181,7 +181,7 @@ func (n *Node) doorConfig(network *transport.Network, clients net.Listener) door
 	}
 	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
-		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger}
+		TLS:       config, Credentials: n.TLS, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger}
 }
 
 func (n *Node) siteConfig(d *door.Door, parts ...prometheus.Collector) web.Config {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -37,9 +36,7 @@ type bars struct {
 	// generation is that of the bars in force. newSecretAt is when to give the secret of passes that generation, or 0.
 	generation  uint64
 	newSecretAt int64
-	// dropSecretsAt is when to forget those of earlier generations, or 0. A door that restarts needs them until then.
-	dropSecretsAt int64
-	droppedCAs    uint64
+	droppedCAs  uint64
 }
 
 // keepBars applies the bars that the server knows of, before it admits anyone, and then keeps them up to date.
@@ -47,16 +44,9 @@ func (r *Replica) keepBars() {
 	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats, recorded: r.keepRecordedBars()}
 	b.update()
 	if b.newSecretAt = 0; b.generation != 0 { // nobody has been admitted yet
-		b.replaceSecret()
+		b.passes.replace(b.generation)
 	}
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
-	r.tasks.Go(func() {
-		clock.Every(r.ctx, r.cfg.Clock, time.Second, func() {
-			if r.passes.age(r.raft.Load().Leading) {
-				r.announce()
-			}
-		})
-	})
 	if before := r.cfg.Net.ExpiredBefore(); before != 0 {
 		r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, tellTimeEvery, r.announce) })
 		r.tasks.Go(func() { r.tellOfStepsBack(before) })
@@ -141,21 +131,13 @@ func (b *bars) tellClients(listed map[uint64]*pb.Member, barred, leavers []uint6
 // apply also replaces the secret of passes, with which a barred node could pose as a door to clients' datagrams.
 func (b *bars) apply(barred []uint64, generation uint64, now int64) {
 	b.cfg.Net.Bar(barred)
-	if generation != b.generation {
+	if generation != b.generation && b.cfg.Net.UsesTLS() { // or else any node can come back under another id, and be told the next
 		b.generation, b.newSecretAt = generation, now+newSecretBeats
 	} else if b.newSecretAt != 0 && now >= b.newSecretAt {
 		b.newSecretAt = 0
-		b.replaceSecret()
+		b.passes.replace(b.generation)
 		b.announce()
-	} else if b.dropSecretsAt != 0 && now >= b.dropSecretsAt {
-		b.dropSecretsAt = 0
-		b.passes.dropOutdated()
 	}
-}
-
-func (b *bars) replaceSecret() {
-	b.passes.replace(b.generation)
-	b.dropSecretsAt = b.beats.Load() + int64(datagram.OutdatedFor/beat)
 }
 
 // decide is the leader's part. What fails is tried again at the next beat.

@@ -151,7 +151,7 @@ func (r *Replica) announce() {
 	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
 		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain(),
-		Revocations: r.doors.revocations.Load(), PassAges: r.passes.knownAges(), ExpiredBefore: r.cfg.Net.ExpiredBefore()}
+		Revocations: r.doors.revocations.Load(), ExpiredBefore: r.cfg.Net.ExpiredBefore()}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {

@@ -3,12 +3,10 @@ package replica
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,9 +21,6 @@ import (
 // a damaged secret is only one that opens no pass.
 const passesFile, passesHead = "passes", "driftproof pass secrets 1"
 
-// agesFile has datagram.Ages in JSON. It is apart from the secrets, since an earlier release would take any line there for one.
-const agesFile = "pass-ages"
-
 // passSecrets are what doors derive clients' passes from. A worker with no connection cannot get a new pass
 // with an unknown one, so its pass must outlast a restart of every node and the loss of the server that it
 // came from. Each server therefore keeps all the servers' latest secrets on its disk, and tells them to doors.
@@ -38,7 +33,6 @@ type passSecrets struct {
 	mu   sync.Mutex
 	own  []byte   // new at each start, and after a node has been barred
 	kept [][]byte // the most recently heard last
-	ages datagram.Ages
 }
 
 // all leaves out the secrets that follow a bar which this server has yet to enforce.
@@ -54,19 +48,14 @@ func (p *passSecrets) current() []byte {
 	return p.own
 }
 
+// replace forgets the secrets of earlier generations.
 func (p *passSecrets) replace(generation uint64) {
 	secret := datagram.NewSecretOf(generation)
 	p.mu.Lock()
 	p.own = secret
+	p.kept = slices.DeleteFunc(p.kept, p.isOutdated)
 	p.mu.Unlock()
 	p.keep(secret)
-}
-
-func (p *passSecrets) dropOutdated() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.kept = slices.DeleteFunc(p.kept, p.isOutdated)
-	p.changed.Ring()
 }
 
 func (p *passSecrets) isOutdated(secret []byte) bool {
@@ -74,37 +63,7 @@ func (p *passSecrets) isOutdated(secret []byte) bool {
 }
 
 // KeepPassSecret implements door.Voter.
-func (r *Replica) KeepPassSecret(secret []byte, ages datagram.Ages) {
-	r.passes.keep(secret)
-	r.passes.mu.Lock()
-	defer r.passes.mu.Unlock()
-	r.passes.ages.Merge(ages)
-}
-
-func (p *passSecrets) knownAges() datagram.Ages {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return maps.Clone(p.ages)
-}
-
-// age lets a second pass. A generation begins to age once a leader issues it, and age reports whether that is now.
-func (p *passSecrets) age(leads bool) (began bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	own := datagram.GenerationOf(p.own)
-	if p.ages.Add(1, own) {
-		p.changed.Ring()
-	}
-	oldest, had := p.ages.Oldest(own), len(p.kept)
-	if p.kept = slices.DeleteFunc(p.kept, func(s []byte) bool { return datagram.GenerationOf(s) < oldest }); len(p.kept) < had {
-		p.changed.Ring()
-	}
-	if _, known := p.ages[own]; known || !leads || own == 0 {
-		return false
-	}
-	p.ages.Merge(datagram.Ages{own: 0})
-	return true
-}
+func (r *Replica) KeepPassSecret(secret []byte) { r.passes.keep(secret) }
 
 func (p *passSecrets) keep(secret []byte) {
 	p.mu.Lock()
@@ -130,9 +89,6 @@ func loadPassSecrets(folder disk.FS, logger *slog.Logger) *passSecrets {
 	if lines := bytes.Split(text, []byte("\n")); string(lines[0]) == passesHead {
 		p.kept = lines[1:]
 	}
-	if text, err := disk.ReadFile(p.fs, agesFile); err == nil && json.Unmarshal(text, &p.ages) != nil {
-		p.ages = nil // the other servers tell them too
-	}
 	p.keep(p.own)
 	<-p.changed
 	if err := p.save(); err != nil {
@@ -153,9 +109,6 @@ func (p *passSecrets) save() error {
 			return err
 		}
 		p.saved = text
-	}
-	if ages := p.knownAges(); len(ages) > 0 {
-		return disk.Replace(p.fs, agesFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(ages) })
 	}
 	return nil
 }

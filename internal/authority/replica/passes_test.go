@@ -6,12 +6,10 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -33,42 +31,14 @@ func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
 	})
 }
 
-func TestARestartedServerDropsOutdatedSecretsInTime(t *testing.T) {
-	fs, quiet := disk.NewMem(rand.New(rand.NewPCG(1, 1))), slog.New(slog.DiscardHandler)
-	known := loadPassSecrets(fs, quiet).own
-	for _, kept := range []bool{true, false} {
-		p := loadPassSecrets(fs, quiet)
-		p.replace(1)
-		for range 70 {
-			p.age(true)
-		}
-		if err := p.save(); err != nil || kept != slices.ContainsFunc(p.all(), func(s []byte) bool { return bytes.Equal(s, known) }) {
-			t.Fatalf("after %q, doors are told %q: %v", known, p.all(), err)
-		}
-	}
-}
-
-// A barred node knows the old one, and could pose as a door to the clients whose passes come from it.
-func TestANewPassSecretFollowsABar(t *testing.T) {
-	r := startAlone(t)
-	known := r.passes.current()
-	if _, err := r.try(r.root, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: pb.MemberRequest_ACTION_REVOKE_CERTIFICATE, Member: &pb.Member{Id: 99}}}}); err != nil {
-		t.Fatal(err)
-	}
-	r.until("there is a new secret", func() bool { return !bytes.Equal(r.passes.current(), known) && len(r.passes.all()) > 0 })
-	isTold := func() bool {
-		return slices.ContainsFunc(r.passes.all(), func(s []byte) bool { return bytes.Equal(s, known) })
-	}
-	if !isTold() {
-		t.Fatal("a door that restarts would refuse the old passes at once")
-	}
-	r.until("the old secret is gone", func() bool {
-		r.beats.Add(int64(datagram.OutdatedFor / beat))
-		return !isTold()
-	})
-	r.passes.keep(known)
-	r.passes.keep(datagram.NewSecretOf(math.MaxUint64))
-	if told := r.passes.all(); len(told) != 1 || datagram.GenerationOf(told[0]) <= datagram.GenerationOf(known) {
+// A barred node knows the old ones, and could pose as a door to the clients whose passes come from them.
+func TestAServerTellsOnlyTheSecretsOfItsGeneration(t *testing.T) {
+	p := loadPassSecrets(disk.NewMem(rand.New(rand.NewPCG(1, 1))), slog.New(slog.DiscardHandler))
+	known := p.current()
+	p.replace(1)
+	p.keep(known)
+	p.keep(datagram.NewSecretOf(math.MaxUint64))
+	if told := p.all(); len(told) != 1 || datagram.GenerationOf(told[0]) != 1 {
 		t.Errorf("after %q, doors are told %q", known, told)
 	}
 }

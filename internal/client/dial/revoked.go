@@ -24,6 +24,13 @@ func (r *revocations) learn(told *pb.Revocations) {
 	}
 }
 
+// LearnRevoked takes the holders of revoked certificates from a door that the client trusts.
+func (f *Finder) LearnRevoked(holders []uint64) {
+	for _, holder := range holders {
+		f.config.revoked.holders.Store(security.HolderName(f.Cluster(), holder), nil)
+	}
+}
+
 func (r *revocations) check(holder string) error {
 	if r != nil && holder != "" {
 		if _, revoked := r.holders.Load(holder); revoked {

@@ -12,18 +12,25 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	}
 	if d.connection.datagrams == nil {
 		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Reorder: d.cfg.Finder.AcrossZones,
-			Answered: d.onDatagram, Clock: d.cfg.Clock})
+			Answered: d.onDatagram, Exchanged: d.onExchanged, Clock: d.cfg.Clock})
 	}
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()
 		defer d.Core.ReplacePath()
 	}
-	if d.connection.datagrams.SetPass(pass) {
+	if d.connection.datagrams.SetSpare(pass, d.Door()); d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)
 		if len(pass.GetPermit()) > 0 {
 			d.Core.UsePaths(pathHost{d})
 		}
 	}
+}
+
+func (d *Driver) onExchanged(pass *pb.Pass) {
+	d.cfg.Finder.LearnRevoked(pass.GetRevoked())
+	d.Lock()
+	defer d.Unlock()
+	d.takePass(pass)
 }
 
 // onDatagram leaves hooks to another goroutine, so that a slow one holds up no renewal.

@@ -127,7 +127,6 @@ func TestAPassFromAfterABarReplacesThePath(t *testing.T) {
 	repeat(t, 1, 3, 1, func(c *cluster) {
 		p, given := c.startWithDatagrams(), new(pb.Response)
 		p.Learn(datagram.NewSecretOf(1), true)
-		p.Age(2 * datagram.OutdatedFor)
 		coded, _ := p.Refresh(nil, 0, new(datagram.Permit), 0)
 		c.want(wire.ParseMessage(coded, given) == nil, "no pass")
 		c.client.Lock()

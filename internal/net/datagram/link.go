@@ -85,7 +85,7 @@ func (l *Link) writeBacklog(ctx context.Context, conn net.Conn) {
 }
 
 func (l *Link) take(packet []byte) {
-	if len(packet) > 0 && packet[0] == version {
+	if forSender(packet) {
 		l.sender.receive(nil, packet)
 	} else if l.opened {
 		l.owner.PathPacket(l, packet)

@@ -116,19 +116,29 @@ func (i *Issuer) Opening(packet []byte) (*Opening, error) {
 		return nil, errNotAuthenticated
 	}
 	ticket := Ticket(packet[1:])
-	s, p, err := i.passOf(ticket)
+	s, known := i.find(ticket.Secret())
+	if !known {
+		return nil, errNotAuthenticated
+	}
+	p, permit, plain, err := s.openPermitted(packet)
 	if err != nil {
 		return nil, err
 	}
-	plain, err := p.cipher.Open(nil, nil, packet[openingHead:], packet[:openingHead])
-	if err != nil {
-		return nil, errNotAuthenticated
+	return &Opening{ticket, permit, le.Uint32(plain), p, slices.Clone(plain[:offerSize])}, nil
+}
+
+// openPermitted opens a packet that begins as an opening does.
+func (s secret) openPermitted(packet []byte) (p *pass, _ Permit, plain []byte, err error) {
+	ticket := Ticket(packet[1:])
+	p, _ = newPass(ticket[:], s.derive(ticket[:])) // both sizes are right
+	if plain, err = p.cipher.Open(nil, nil, packet[openingHead:], packet[:openingHead]); err != nil {
+		return nil, Permit{}, nil, errNotAuthenticated
 	}
 	permit, err := s.permitCipher(ticket).Open(nil, nil, packet[1+ticketSize:openingHead], nil)
 	if err != nil {
-		return nil, errNotAuthenticated
+		return nil, Permit{}, nil, errNotAuthenticated
 	}
-	return &Opening{ticket, Permit{wire.Binding(le.Uint64(permit)), le.Uint64(permit[8:])}, le.Uint32(plain), p, slices.Clone(plain[:offerSize])}, nil
+	return p, Permit{wire.Binding(le.Uint64(permit)), le.Uint64(permit[8:])}, plain, nil
 }
 
 // Accept returns the door's end of a new path, and the packet that gives the client the other. It takes some 50 µs.

@@ -8,6 +8,7 @@
 package datagram
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
@@ -18,7 +19,6 @@ import (
 	"hash"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -133,8 +133,8 @@ type Issuer struct {
 	mu      sync.RWMutex
 	secrets []secret // the most recently learned last
 	current secret
-	age     time.Duration // of the current generation, as far as this door has seen it
-	ages    Ages          // as the servers have told them
+	own     []secret // for spare passes
+	holder  uint64   // of the door's certificate
 }
 
 type secret struct {
@@ -151,32 +151,47 @@ func (s secret) derive(from []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// Learn takes a server's secret. Passes are issued from the leader's, which every working door knows.
-func (i *Issuer) Learn(bytes []byte, leading bool) {
-	if len(bytes) == 0 {
-		return
-	}
+func newSecret(bytes []byte) secret {
 	s := secret{macs: &sync.Pool{New: func() any { return hmac.New(sha256.New, bytes) }}, generation: GenerationOf(bytes)}
 	s.id = le.Uint64(s.derive(nil)) | 1
+	return s
+}
+
+func withLatest(secrets []secret, s secret, most int) []secret {
+	secrets = append(slices.DeleteFunc(secrets, func(known secret) bool { return known.id == s.id }), s)
+	return secrets[max(len(secrets)-most, 0):]
+}
+
+// Learn takes a server's secret, and reports whether that has ended others. Passes are issued from the leader's, which every
+// working door knows. Its generation is in force, since a recovery can undo one. Until there is a leader, the highest is.
+func (i *Issuer) Learn(bytes []byte, leading bool) (ended bool) {
+	if len(bytes) == 0 {
+		return false
+	}
+	s := newSecret(bytes)
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if leading && s.generation != i.current.generation {
-		i.age = 0
-	} else if i.hasRunOut(s) {
-		return
-	}
-	i.secrets = append(slices.DeleteFunc(i.secrets, func(known secret) bool { return known.id == s.id }), s)
-	i.secrets = i.secrets[max(len(i.secrets)-keptSecrets, 0):]
-	if leading {
+	if i.secrets = withLatest(i.secrets, s, keptSecrets); leading {
 		i.current = s
-		i.secrets = slices.DeleteFunc(i.secrets, i.hasRunOut)
 	}
+	inForce, had := i.current.generation, len(i.secrets)
+	if i.current.id == 0 {
+		inForce = slices.MaxFunc(i.secrets, func(a, b secret) int { return cmp.Compare(a.generation, b.generation) }).generation
+	}
+	i.secrets = slices.DeleteFunc(i.secrets, func(known secret) bool { return known.generation < inForce })
+	return leading && len(i.secrets) < had
 }
 
 // Refresh adds a new pass to a coded pb.Response, unless the client has one from the current secret.
 // It takes and returns the id of the secret behind the client's pass, which is 0 for none. The permit may be nil.
 func (i *Issuer) Refresh(response []byte, keyID uint64, permit *Permit, has uint64) ([]byte, uint64) {
-	return i.leaders().refresh(response, keyID, permit, has)
+	s := i.leaders()
+	if s.id == has || s.id == 0 {
+		return response, has
+	}
+	given := s.issue(keyID, permit)
+	given.Spare = i.spareFor(keyID, permit)
+	return wire.AppendMessage(slices.Clip(response), &pb.Response{Pass: given}), s.id
 }
 
 func (i *Issuer) leaders() secret {
@@ -185,10 +200,7 @@ func (i *Issuer) leaders() secret {
 	return i.current
 }
 
-func (s secret) refresh(response []byte, keyID uint64, permit *Permit, has uint64) ([]byte, uint64) {
-	if s.id == has || s.id == 0 {
-		return response, has
-	}
+func (s secret) issue(keyID uint64, permit *Permit) *pb.Pass {
 	var t Ticket
 	le.PutUint64(t[:], s.id)
 	le.PutUint64(t[8:], keyID)
@@ -198,7 +210,7 @@ func (s secret) refresh(response []byte, keyID uint64, permit *Permit, has uint6
 	if permit != nil {
 		given.Permit = s.sealPermit(t, *permit)
 	}
-	return wire.AppendMessage(slices.Clip(response), &pb.Response{Pass: given}), s.id
+	return given
 }
 
 // Request is a renewal that came from the holder of a pass.
@@ -239,7 +251,11 @@ func (i *Issuer) passOf(t Ticket) (secret, *pass, error) {
 func (i *Issuer) find(id uint64) (secret, bool) {
 	i.mu.RLock()
 	defer i.mu.RUnlock()
-	for _, s := range slices.Backward(i.secrets) {
+	return findIn(i.secrets, id)
+}
+
+func findIn(secrets []secret, id uint64) (secret, bool) {
+	for _, s := range slices.Backward(secrets) {
 		if s.id == id {
 			return s, true
 		}
@@ -250,8 +266,8 @@ func (i *Issuer) find(id uint64) (secret, bool) {
 // Reply seals a coded pb.Response, or returns nil if it cannot be made to fit. It leaves out changes that
 // there is no room for. The client sees that from the version, and fetches them over its connection.
 func (r *Request) Reply(response []byte) []byte {
-	if s := r.issuer.leaders(); s.generation == r.secret.generation {
-		response, _ = s.refresh(response, r.Ticket.KeyID(), nil, r.secret.id)
+	if s := r.issuer.leaders(); s.generation == r.secret.generation && s.id != r.secret.id && s.id != 0 {
+		response = wire.AppendMessage(slices.Clip(response), &pb.Response{Pass: s.issue(r.Ticket.KeyID(), nil)})
 	}
 	if len(response) > r.room {
 		var whole pb.Response

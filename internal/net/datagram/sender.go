@@ -34,7 +34,9 @@ type Config struct {
 	Reorder func(addrs []string)
 	// Answered takes each authenticated reply, which may be a late or repeated one.
 	Answered func(Renewal, *pb.Response)
-	Clock    clock.Clock
+	// Exchanged takes a pass that has come for the spare, and must give it to SetPass.
+	Exchanged func(*pb.Pass)
+	Clock     clock.Clock
 }
 
 // Sender is a client's end. For renewals it has sockets and goroutines only while they are late. It is safe for concurrent use.
@@ -48,6 +50,8 @@ type Sender struct {
 	permitted      *pass // the latest that came with a permit
 	openings       uint32
 	pass, previous *pass
+	spare          *spare // or nil
+	outdated       bool
 	order          []string // the doors, from the one that answered last; nil while there are no routes
 	routes         map[string]*route
 }
@@ -78,7 +82,7 @@ func (s *Sender) SetPass(given *pb.Pass) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p.permit = given.GetPermit(); len(p.permit) == permitSize {
-		s.permitted = p
+		s.permitted, s.outdated = p, false
 	}
 	// Each reply to an outdated pass brings another. Taking them all would push out the one that further replies need.
 	if s.pass == nil || s.pass.ticket.Secret() != p.ticket.Secret() || s.pass.ticket.KeyID() != p.ticket.KeyID() {
@@ -101,14 +105,17 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 	if len(s.order) == 0 {
 		return
 	}
-	addr := s.doorFor(try)
+	s.sendTo(s.doorFor(try), s.pass.sealRequest(r))
+}
+
+func (s *Sender) sendTo(addr string, packet []byte) {
 	to, now := s.routes[addr], s.config.Clock.Now()
 	if to == nil || to.askedAt != nil && now.Sub(*to.askedAt) >= mostSilence {
 		to = s.open(addr) // the old one still takes late answers
 	}
 	to.askedAt = cmp.Or(to.askedAt, &now)
 	if to.used = true; len(to.waiting) < maxWaiting {
-		to.waiting = append(to.waiting, s.pass.sealRequest(r))
+		to.waiting = append(to.waiting, packet)
 	}
 	to.bell.Ring()
 }
@@ -208,6 +215,9 @@ func (s *Sender) setRefused(r *route) {
 
 // receive takes nil for the route of a packet that came on a Link.
 func (s *Sender) receive(r *route, packet []byte) {
+	if s.takeAboutPass(packet) || s.Outdated() {
+		return
+	}
 	s.mu.Lock()
 	about, response, err := s.pass.openReply(packet)
 	if err != nil {

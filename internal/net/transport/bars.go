@@ -82,6 +82,9 @@ func (n *Network) reconnect() {
 	}
 }
 
+// UsesTLS reports whether a bar can keep anybody out.
+func (n *Network) UsesTLS() bool { return n.config.TLS != nil }
+
 // DroppedCAs returns how often the node has stopped trusting a CA since it started.
 func (n *Network) DroppedCAs() uint64 { return n.bars.droppedCAs.Load() }
 

@@ -8,7 +8,7 @@ import (
 
 func TestDatagramsKeepALeaseThroughABarAndARestartOfAllDoors(t *testing.T) {
 	const lease = 10 * time.Second
-	tell(t, func(w *world, d dice) {
+	story := func(w *world, d dice) {
 		h := w.nextHolder(lease, 1)
 		w.sleep(lease / 2)
 		w.locked(func() {
@@ -29,5 +29,24 @@ func TestDatagramsKeepALeaseThroughABarAndARestartOfAllDoors(t *testing.T) {
 				w.sleep(100 * time.Millisecond)
 			}
 		})
+	}
+	t.Run("plain", func(t *testing.T) { tell(t, story) })
+	t.Run("TLS", func(t *testing.T) { tellWithTLS(t, story) })
+}
+
+func TestAWorkerWithNoConnectionIsNeverSuspendedByABar(t *testing.T) {
+	tellWithTLS(t, func(w *world, d dice) {
+		h := w.nextHolder(10*time.Second, 1)
+		w.sleep(5 * time.Second)
+		c := w.cluster.connectTo(w.leader())
+		w.locked(func() {
+			h.p.host.noTCP = true
+			storm{w, d}.reset(h.p.host, 1)
+		})
+		w.must(c.Admin().RevokeCertificate(context.Background(), certificateOf(c, 99)), "barring a certificate")
+		for range 15 {
+			w.sleep(time.Second)
+			w.assert(h.Held(), "the lease is suspended")
+		}
 	})
 }
