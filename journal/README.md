@@ -87,6 +87,7 @@ The last column marks each entry whose design has been replaced since.
 | [a-record-that-cannot-speak](a-record-that-cannot-speak.md) | A record that is missing or has hung, and sets that do not answer after a reboot | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |
+| [spare-passes](spare-passes.md) | Ending a revoked node's passes at once, with no stampede of handshakes | |
 | [asking-before-the-key](asking-before-the-key.md) | How long a new client waits to hear what is revoked | |
 | [certificate-expiry](certificate-expiry.md) | When a certificate has expired, and the way out | |
 | [changing-members](changing-members.md) | Adding and removing servers, and operating with no leader | |

@@ -44,7 +44,7 @@ At first a bar only made each server draw a new secret for passes. Doors kept th
 | Secrets in the replicated state | They would be in every backup, and a door needs them when there is no leader |
 | **Each secret names the bars that were in force** | The generation is a sum over the roster's bars, so servers agree on it with no message. Earlier releases take a secret as opaque bytes |
 
-A server keeps a secret of a lower generation [for two minutes](bugs/bar-and-restart-end-a-lease-kept-by-datagrams.md), and tells none of a higher one, since it may still admit the barred node. A door goes by the leader's generation.
+**The rest of this section is replaced by [spare passes](spare-passes.md).** A server keeps a secret of a lower generation [for two minutes](bugs/bar-and-restart-end-a-lease-kept-by-datagrams.md), and tells none of a higher one, since it may still admit the barred node. A door goes by the leader's generation.
 It does not refuse old passes at once, which would let `member remove` cost the leases of workers that have no connection. They get the two minutes for which datagrams alone keep a session.
 Those passes [open no path for appends](bugs/barred-nodes-datagram-keys-still-append.md), though.
 

@@ -514,3 +514,13 @@ The lab again gives a node 3 s for its metrics.
 The simulation's producers were excused a refusal of repeats whenever their id was shared. That had been widened to an id's first owner after seeds 51 and 119 failed, on a guess at the cause.
 Now each refusal is judged. Another process must have sent the event without which the repeats could have been compared, and the inbox must have that event at the end.
 Both seeds pass four times each, with 10 to 42 such refusals in a run, so the guess was right. The audit's producers no longer pass over "cannot compare" at number 1 or at the inbox's latest event.
+
+## Passes that end at once
+
+These pinned the two minutes for which a revoked node's passes worked. Nobody but their author has checked the replacements yet.
+
+| Test | Now |
+| --- | --- |
+| Three tests of `datagram` about when old passes run out, and `TestKnownBugThePassesOfABarredNodeRenewForTwoMinutes` | `TestThePassesOfARevokedNodeEndAtOnce`, for a running, a restarted and a leaderless door |
+| `TestAPathFromBeforeABarIsClosed` | `TestABarEndsPassesAndPathsAtOnce` |
+| `TestANewPassSecretFollowsABar` and `TestARestartedServerDropsOutdatedSecretsInTime` | `TestAServerTellsOnlyTheSecretsOfItsGeneration`. Their rig has no TLS, so `TestABarReplacesThePassesOfAWorkerWithNoConnection` in `nodesim` shows that a bar begins a generation |

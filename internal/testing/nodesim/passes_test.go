@@ -34,7 +34,7 @@ func TestDatagramsKeepALeaseThroughABarAndARestartOfAllDoors(t *testing.T) {
 	t.Run("TLS", func(t *testing.T) { tellWithTLS(t, story) })
 }
 
-func TestAWorkerWithNoConnectionIsNeverSuspendedByABar(t *testing.T) {
+func TestABarReplacesThePassesOfAWorkerWithNoConnection(t *testing.T) {
 	tellWithTLS(t, func(w *world, d dice) {
 		h := w.nextHolder(10*time.Second, 1)
 		w.sleep(5 * time.Second)
