@@ -1,30 +1,30 @@
 import io.github.driftproof.Client;
+import io.github.driftproof.Event;
 import io.github.driftproof.FeedOptions;
+import io.github.driftproof.FeedPage;
 import io.github.driftproof.Lease;
 import io.github.driftproof.Message;
 import io.github.driftproof.Producer;
 import io.github.driftproof.Worker;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/**
- * The Java workers of main.go. The last argument is their number, or "flood". A flood takes an
- * event's size before that, and needs the driftproof command on the PATH.
- */
+/** The Java workers of main.go. A flood needs the driftproof command on the PATH. */
 public final class Workers {
+  private static final int EVENT_BYTES = 200;
   private static final int SHARDS = 1000;
   private static final long SECONDS = 3;
   private static final long MOST_BYTES = 1 << 30;
@@ -41,15 +41,43 @@ public final class Workers {
     }
   }
 
-  /** Runs a fleet or a flood. */
+  /** Runs the job that the first argument names. */
   public static void main(String[] arguments) throws Exception {
-    if (!arguments[arguments.length - 1].equals("flood")) {
-      fleet(Integer.parseInt(arguments[0]));
+    if (arguments[0].equals("fleet")) {
+      fleet(List.of(arguments).subList(1, arguments.length));
       return;
     }
     try (Client client = Client.connect()) {
-      new Workers(client, arguments.length > 1 ? Integer.parseInt(arguments[0]) : 200).flood();
+      if (arguments[0].equals("flood")) {
+        new Workers(client, Integer.parseInt(arguments[1])).flood();
+      } else {
+        catchUp(client, arguments[0], arguments[1]);
+      }
     }
+  }
+
+  private static void catchUp(Client client, String job, String name) {
+    long began = System.nanoTime();
+    long count = 0;
+    if (job.equals("read")) {
+      for (Event event : client.read(name)) {
+        count += check(event);
+      }
+    } else {
+      for (FeedPage page : client.feed(FeedOptions.prefix(name))) {
+        for (Event event : page.events()) {
+          count += check(event);
+        }
+      }
+    }
+    System.out.println(count + " " + (System.nanoTime() - began) / 1000);
+  }
+
+  private static int check(Event event) {
+    byte[] data = event.data();
+    expect(EVENT_BYTES, data.length);
+    expect(event.seq(), ByteBuffer.wrap(data).getLong());
+    return 1;
   }
 
   private static Message noise(int size) {
@@ -58,37 +86,52 @@ public final class Workers {
     return Message.of(data);
   }
 
-  private static void fleet(int workers) throws InterruptedException {
-    var confirmed = new AtomicLong();
-    var longest = new AtomicLong();
-    ExecutorService threads = Executors.newCachedThreadPool();
-    List<Future<?>> running = new ArrayList<>();
-    for (int i = 0; i < workers; i++) {
+  private static void fleet(List<String> rates) throws InterruptedException {
+    var line = new StringBuffer();
+    var failure = new CompletableFuture<Void>();
+    Executor threads = job -> new Thread(job).start();
+    for (int i = 0; i < rates.size(); i++) {
       Lease lease = Client.connect().acquire(ProcessHandle.current().pid() + "-" + i);
-      running.add(threads.submit(() -> work(lease, confirmed, longest)));
+      double rate = Double.parseDouble(rates.get(i));
+      CompletableFuture.runAsync(() -> work(lease, rate, line, failure), threads)
+          .whenComplete((none, why) -> failure.completeExceptionally(why));
     }
-    while (running.stream().noneMatch(Future::isDone)) {
-      System.out.println(confirmed.getAndSet(0) + " " + longest.getAndSet(0) / 1_000_000);
+    while (!failure.isDone()) {
+      String waits = line.toString();
+      line.delete(0, waits.length());
+      System.out.println(waits);
       Thread.sleep(100);
     }
+    failure.whenComplete((none, why) -> why.printStackTrace());
     System.exit(1);
   }
 
-  private static Void work(Lease lease, AtomicLong confirmed, AtomicLong longest)
-      throws InterruptedException {
-    Message event = noise(200);
-    for (long next = System.nanoTime();
-        ;
-        next += (long) (ThreadLocalRandom.current().nextExponential() * 80e6)) {
-      long due = next;
-      TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
-      lease
-          .appendAsync(event)
-          .thenRun(
-              () -> {
-                confirmed.incrementAndGet();
-                longest.accumulateAndGet(System.nanoTime() - due, Math::max);
-              });
+  private static void work(
+      Lease lease, double rate, StringBuffer line, CompletableFuture<Void> failure) {
+    long next = System.nanoTime();
+    for (long n = 1; ; n++) {
+      long seq = n;
+      long due = next += (long) (ThreadLocalRandom.current().nextExponential() / rate * 1e9);
+      // Thread.sleep would round up to a millisecond.
+      while (System.nanoTime() < due) {
+        LockSupport.parkNanos(due - System.nanoTime());
+      }
+      byte[] data = new byte[EVENT_BYTES];
+      ThreadLocalRandom.current().nextBytes(data);
+      ByteBuffer.wrap(data).putLong(seq);
+      try {
+        lease
+            .appendAsync(Message.of(data))
+            .thenAccept(
+                given -> {
+                  expect(seq, given);
+                  line.append((System.nanoTime() - due) / 1000 + " ");
+                })
+            .whenComplete(
+                (none, why) -> Optional.ofNullable(why).ifPresent(failure::completeExceptionally));
+      } catch (InterruptedException interrupted) {
+        throw new IllegalStateException(interrupted);
+      }
     }
   }
 

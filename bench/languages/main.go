@@ -1,17 +1,19 @@
-// Command languages runs a fleet of Java, Python or TypeScript workers, each with a dozen events a second, against four gateways with TLS.
-// It reports what they cost the gateways, and their longest wait while one gateway after another fails. It needs Linux.
+// Command languages gives the clients of all four languages the same load, one after another, each on a new cluster with TLS.
+// Every worker has a client of its own and one shard, and a few workers are far busier than the rest. It reports what an event
+// costs the gateways and the workers, and how long events wait from when they were due. Each worker checks the number
+// of each event, and all streams are read back. It needs Linux.
 //
-//	. .ci/java.sh && go run ./bench/languages java -cp "$JAVA_PROGRAMS/lib/*:$JAVA_PROGRAMS/test-classes" Workers
-//	. .ci/python.sh && go run ./bench/languages python3 bench/languages/workers.py
-//	. .ci/typescript.sh && go run ./bench/languages node bench/languages/workers.mjs
+//	. .ci/java.sh && . .ci/python.sh && . .ci/typescript.sh
+//	go run ./bench/languages                          # go go-tcp java python typescript
+//	go run ./bench/languages -faults java             # also the longest wait while one gateway after another fails
+//	go run ./bench/languages -catch-up 500000 go java # how fast a new process reads a stream, and a feed
+//	go run ./bench/languages -flood 200 java          # one Java or Python worker appends as fast as it can
 //
-// With -flood, one Python or Java worker instead appends to 1,000 shards as fast as it can. Workers.java also times reads and publishing.
+// go-tcp is the Go client where UDP is blocked.
 package main
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -20,12 +22,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/cli"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -34,157 +33,110 @@ import (
 
 var (
 	processes = flag.Int("processes", 12, "processes of workers")
-	each      = flag.Int("each", 20, "workers in a process, each with a client of its own")
-	flood     = flag.Bool("flood", false, "time one worker at its highest rate")
+	each      = flag.Int("each", 20, "workers in a process")
+	rate      = flag.Float64("rate", 12.5, "events a second of the average worker")
+	gateways  = flag.Int("gateways", 1, "gateways, of which -faults uses four at least")
+	warmUp    = flag.Duration("warm-up", 10*time.Second, "how long the load runs before it is measured")
+	duration  = flag.Duration("for", 10*time.Second, "how long it is measured")
+	faults    = flag.Bool("faults", false, "make one gateway after another fail; the means for that make gateways slower")
+	catchUp   = flag.Int("catch-up", 0, "time reading so many events instead")
+	flood     = flag.Int("flood", 0, "time one worker at its highest rate instead, with events of this size")
 	program   = flag.String("program", "", "the driftproof command that runs the nodes, if not this program")
 )
 
-const longestWait = 2 * time.Second
+// commands start the workers of each language. Each takes "fleet" and the rates of its workers, or "read" or "feed" and a name.
+var commands = map[string][]string{
+	"go":         {os.Args[0], goWorkerArg, "udp"},
+	"go-tcp":     {os.Args[0], goWorkerArg, "tcp"},
+	"java":       {"java", "-cp", os.ExpandEnv("$JAVA_PROGRAMS/lib/*:$JAVA_PROGRAMS/test-classes"), "Workers"},
+	"python":     {"python3", "bench/languages/workers.py"},
+	"typescript": {"node", "bench/languages/workers.mjs"},
+}
 
 func main() {
 	cli.RunIfChild()
-	if flag.Parse(); flag.NArg() == 0 {
-		log.Fatal("name the command that runs the workers")
+	if len(os.Args) > 4 && os.Args[1] == goWorkerArg {
+		if err := goWorker(context.Background(), os.Args[2] == "udp", os.Args[3], os.Args[4:]); err != nil {
+			log.Fatal(err)
+		}
+		return
 	}
-	if err := run(context.Background()); err != nil {
-		log.Fatal(err)
+	flag.Parse()
+	languages := flag.Args()
+	if len(languages) == 0 {
+		languages = []string{"go", "go-tcp", "java", "python", "typescript"}
+	}
+	for _, language := range languages {
+		if commands[language] == nil {
+			log.Fatalf("%q is none of go, go-tcp, java, python and typescript", language)
+		}
+		if err := run(context.Background(), language); err != nil {
+			log.Fatalf("%s: %v", language, err)
+		}
 	}
 }
 
-func run(ctx context.Context) error {
+// A trial is one language's turn.
+type trial struct {
+	language string
+	cluster  *local.Cluster
+	controls []*fault.Control // of each gateway, with -faults
+	client   *driftproof.Client
+}
+
+func run(ctx context.Context, language string) error {
 	dir, err := os.MkdirTemp("", "languages")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	cluster, err := local.Open(local.Config{Dir: dir, Gateways: 4, Secure: true, Program: *program})
-	if err != nil {
+	config, t := local.Config{Dir: dir, Gateways: *gateways, Secure: true, Program: *program}, trial{language: language}
+	if *faults {
+		config.Gateways = max(config.Gateways, 4)
+	}
+	if t.cluster, err = local.Open(config); err != nil {
 		return err
 	}
-	defer cluster.Close()
-	var controls []*fault.Control
-	for i, gateway := range cluster.Gateways {
+	defer t.cluster.Close()
+	for i := 0; *faults && i < config.Gateways; i++ {
 		path := filepath.Join(dir, fmt.Sprint("faults-", i))
 		control, err := fault.CreateControl(path, fault.Options{})
 		if err != nil {
 			return err
 		}
 		defer control.Close()
-		gateway.Env, controls = []string{fault.Env + "=" + path}, append(controls, control)
+		t.cluster.Gateways[i].Env, t.controls = []string{fault.Env + "=" + path}, append(t.controls, control)
 	}
-	if err := cluster.Start(ctx); err != nil {
+	if err := t.cluster.Start(ctx); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	if *flood {
-		cmd := workers(ctx, cluster, "flood")
+	if t.client, err = driftproof.Dial(ctx, driftproof.Config{Addrs: t.cluster.Addrs(), CAFile: t.cluster.CAFile, Key: t.cluster.Key, IgnoreEnv: true}); err != nil {
+		return err
+	}
+	defer t.client.Close()
+	switch {
+	case *flood > 0:
+		cmd := t.command(ctx, "flood", strconv.Itoa(*flood))
 		cmd.Stdout = os.Stdout
 		return cmd.Run()
+	case *catchUp > 0:
+		return t.catchUp(ctx)
 	}
-	var f fleet
-	for range *processes {
-		if err := f.start(workers(ctx, cluster, strconv.Itoa(*each))); err != nil {
-			return err
-		}
-	}
-	if err := f.measureCost(ctx, cluster.Gateways); err != nil {
-		return err
-	}
-	return f.failDoors(ctx, cluster.Gateways, controls)
+	return t.runFleet(ctx)
 }
 
-func workers(ctx context.Context, cluster *local.Cluster, arg string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, flag.Arg(0), append(flag.Args()[1:], arg)...)
-	cmd.Env = append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(cluster.Addrs(), ","), "DRIFTPROOF_CA="+cluster.CAFile, "DRIFTPROOF_KEY="+cluster.Key)
+func (t *trial) command(ctx context.Context, args ...string) *exec.Cmd {
+	line := commands[t.language]
+	cmd := exec.CommandContext(ctx, line[0], append(line[1:len(line):len(line)], args...)...)
+	var doors []string
+	for _, gateway := range t.cluster.Gateways {
+		doors = append(doors, gateway.Door)
+	}
+	cmd.Env = append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(doors, ","), "DRIFTPROOF_CA="+t.cluster.CAFile, "DRIFTPROOF_KEY="+t.cluster.Key)
 	cmd.Stderr = os.Stderr
 	return cmd
 }
 
-// fleet sums up the lines that its processes print: how many events were confirmed since the last, and their longest wait in ms.
-type fleet struct {
-	events, longestMs atomic.Int64
-	ended             atomic.Bool // a process has, as it does when it loses a lease
-}
-
-// start returns once all of a process's workers hold their shards.
-func (f *fleet) start(cmd *exec.Cmd) error {
-	out, err := cmd.StdoutPipe()
-	if err = errors.Join(err, cmd.Start()); err != nil {
-		return err
-	}
-	lines := bufio.NewScanner(out)
-	if !lines.Scan() {
-		return errors.New("the workers did not start")
-	}
-	go func() {
-		defer f.ended.Store(true)
-		for lines.Scan() {
-			var events, ms int64
-			_, _ = fmt.Sscan(lines.Text(), &events, &ms) // any other line counts for nothing
-			f.events.Add(events)
-			for was := f.longestMs.Load(); ms > was && !f.longestMs.CompareAndSwap(was, ms); {
-				was = f.longestMs.Load()
-			}
-		}
-	}()
-	return nil
-}
-
-func sleep(ctx context.Context, seconds int) {
-	_ = clock.Sleep(ctx, clock.System{}, time.Duration(seconds)*time.Second) // nothing ends ctx meanwhile
-}
-
-func usage(nodes []*local.Node) (cpuSeconds float64, bytes int, err error) {
-	for _, n := range nodes {
-		p, err := procfs.NewProc(n.PID())
-		if err != nil {
-			return 0, 0, err
-		}
-		stat, err := p.Stat()
-		if err != nil {
-			return 0, 0, err
-		}
-		cpuSeconds, bytes = cpuSeconds+stat.CPUTime(), bytes+stat.ResidentMemory()
-	}
-	return cpuSeconds, bytes, nil
-}
-
-func (f *fleet) measureCost(ctx context.Context, gateways []*local.Node) error {
-	const seconds = 10
-	sleep(ctx, 6)
-	before, _, err := usage(gateways)
-	f.events.Store(0)
-	f.longestMs.Store(0)
-	sleep(ctx, seconds)
-	after, bytes, errAfter := usage(gateways)
-	fmt.Printf("%d workers, %d events/s: the gateways take %.0f µs for an event, and %d MiB; longest wait %d ms\n",
-		*processes**each, f.events.Load()/seconds, (after-before)*1e6/float64(f.events.Load()), bytes>>20, f.longestMs.Swap(0))
-	return errors.Join(err, errAfter)
-}
-
-func (f *fleet) failDoors(ctx context.Context, gateways []*local.Node, controls []*fault.Control) (err error) {
-	network := func(i int, n fault.Network) func() error {
-		return func() error { controls[i].SetNetwork(n); return nil }
-	}
-	signal := func(s os.Signal) func() error { return func() error { return gateways[2].Signal(s) } }
-	for _, failure := range []struct {
-		name     string
-		do, undo func() error
-	}{
-		{"killed", func() error { gateways[0].Kill(); return nil }, func() error { return gateways[0].Start(ctx) }},
-		{"cut off from its clients", network(1, fault.Network{CutIn: fault.Clients, CutOut: fault.Clients}), network(1, fault.Network{})},
-		{"paused", signal(syscall.SIGSTOP), signal(syscall.SIGCONT)},
-		{"cut off from the leader", network(3, fault.Network{CutIn: fault.Servers, CutOut: fault.Servers}), network(3, fault.Network{})},
-	} {
-		err = errors.Join(err, failure.do())
-		sleep(ctx, 7)
-		err = errors.Join(err, failure.undo())
-		sleep(ctx, 8)
-		wait := time.Duration(f.longestMs.Swap(0)) * time.Millisecond
-		if fmt.Printf("a gateway is %s: longest wait %v\n", failure.name, wait); wait > longestWait || f.ended.Load() {
-			err = errors.Join(err, fmt.Errorf("%s: a wait was over %v, or a worker has failed", failure.name, longestWait))
-		}
-	}
-	return err
+func sleep(ctx context.Context, d time.Duration) {
+	_ = clock.Sleep(ctx, clock.System{}, d) // nothing ends ctx meanwhile
 }

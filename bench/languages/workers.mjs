@@ -1,29 +1,50 @@
-// The TypeScript workers of main.go. The argument is their number.
-import { randomBytes } from "node:crypto";
+// The TypeScript workers of main.go.
+import assert from "node:assert/strict";
+import { randomFillSync } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
 import { Client } from "../../clients/typescript/dist/src/index.js";
 
-const event = randomBytes(200);
-let [events, longestMs] = [0, 0];
+const eventBytes = 200;
+const waits = [];
 
-async function append(lease, due) {
-  await lease.append(event);
-  [events, longestMs] = [events + 1, Math.max(longestMs, performance.now() - due)];
+async function append(lease, seq, due) {
+  const event = randomFillSync(Buffer.allocUnsafe(eventBytes));
+  event.writeBigUInt64BE(BigInt(seq));
+  assert.equal(await lease.append(event), seq);
+  waits.push(Math.round(1000 * (performance.now() - due)));
 }
 
-async function work(lease) {
-  for (let due = performance.now(); ; ) {
-    due -= (1000 / 12.5) * Math.log(1 - Math.random());
-    if (due > performance.now()) await setTimeout(due - performance.now());
-    void append(lease, due);
+async function work(lease, rate) {
+  for (let seq = 1, due = performance.now(); ; seq++) {
+    due -= (1000 / rate) * Math.log(1 - Math.random());
+    while (due > performance.now()) await setTimeout(due - performance.now());
+    void append(lease, seq, due);
   }
 }
 
-for (let i = 0; i < Number(process.argv[2]); i++) {
-  const client = await Client.connect();
-  void work(await client.acquire(`${process.pid}-${i}`));
+async function fleet(rates) {
+  for (const [i, rate] of rates.entries()) {
+    const client = await Client.connect();
+    void work(await client.acquire(`${process.pid}-${i}`), Number(rate));
+  }
+  setInterval(() => console.log(waits.splice(0).join(" ")), 100);
 }
-setInterval(() => {
-  console.log(`${events} ${Math.round(longestMs)}`);
-  [events, longestMs] = [0, 0];
-}, 100);
+
+function check({ seq, data }) {
+  assert(data.length === eventBytes && data.readUIntBE(2, 6) === seq, "an event has other bytes than were sent");
+  return 1;
+}
+
+async function catchUp(job, name) {
+  const client = await Client.connect();
+  const began = performance.now();
+  let count = 0;
+  if (job === "read") for await (const event of client.read(name)) count += check(event);
+  else for await (const page of client.feed({ prefix: name })) for (const event of page.events) count += check(event);
+  console.log(count, Math.round(1000 * (performance.now() - began)));
+  await client.close();
+}
+
+const [job, ...rest] = process.argv.slice(2);
+assert.notEqual(job, "flood", "only Java and Python have a flood");
+await (job === "fleet" ? fleet(rest) : catchUp(job, rest[0]));
