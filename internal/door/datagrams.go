@@ -28,7 +28,8 @@ type datagramReader struct {
 	door     *Door
 	inRounds bool
 	intake   *bundler.Intake
-	paths    []*path // of the packets that are being read
+	paths    []*path         // of the packets that are being read
+	calls    []datagram.Call // likewise
 	replies  replies
 }
 

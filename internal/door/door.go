@@ -137,7 +137,7 @@ func Start(cfg Config) *Door {
 	d.learnOwnSecret()
 	d.announce(&pb.Topology{Members: cfg.Seeds})
 	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onAnyTopology, Members: d.announce, Leader: d.onLeader, Epoch: d.onEpoch,
-		Notices: d.sessions.notify, Shed: d.shed})
+		Notices: d.notify, Shed: d.shed})
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
 }

@@ -95,7 +95,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 			continue
 		}
 		if old := t.byTicket[p.ticket]; old != nil {
-			t.remove(old)
+			d.removePath(old)
 		}
 		t.byHandle[p.handle], t.byTicket[p.ticket] = p, p
 	}

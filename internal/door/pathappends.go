@@ -23,27 +23,58 @@ const (
 func (r *datagramReader) take(p *path, packet *socket.Packet, now clock.Instant, beat int64) (valid, quiet bool) {
 	d, size := r.door, len(packet.Data)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	a, valid := p.OpenAppends(packet.Data)
+	opened, valid := p.OpenAppends(packet.Data)
 	if !valid || d.upstream.Barred(p.keyID) {
-		return false, false // a client with a revoked key turns to its connection, and is told there
+		p.mu.Unlock()
+		return false, false // a client with a revoked key turns to a connection, and is told there
 	}
-	if a.Newest {
+	if opened.Newest {
 		p.peer = packet.Peer
 	}
 	p.usedAt, p.allowed = beat, min(p.allowed+int32(size), mostAllowed)
+	calls, probes := opened.Calls(r.calls[:0])
+	a := arrival{Arrival: opened, isProbe: len(opened.Appends) == 0 && len(calls) == 0}
+	if probes { // the door's other locks come before a path's
+		p.mu.Unlock()
+		a.health = d.health()
+		p.mu.Lock()
+	}
 	if !d.holdBack(p, a, now) {
 		r.pass(p, a)
 	}
-	return true, socket.WasQuiet(&p.heardAt, now)
+	quiet = socket.WasQuiet(&p.heardAt, now)
+	p.mu.Unlock()
+
+	for _, call := range calls {
+		d.takeCall(p, call)
+	}
+	clear(calls)
+	r.calls = calls
+	return true, quiet
+}
+
+// arrival is a request whose calls have been passed on.
+type arrival struct {
+	datagram.Arrival
+	isProbe bool
+	health  *wire.Probed // for a probe that asks
+}
+
+func (d *Door) health() *wire.Probed {
+	hasLeader, late := d.touch()
+	return &wire.Probed{HasLeader: hasLeader, LeaderIsLate: late, Receiving: d.upstream.Carrying()}
 }
 
 // pass takes in a request's appends, or answers it if it is a probe. It needs the path's lock.
-func (r *datagramReader) pass(p *path, a datagram.Arrival) {
+func (r *datagramReader) pass(p *path, a arrival) {
 	p.passed = max(p.passed, a.Number)
-	if len(a.Appends) == 0 || r.intake.Add(p, a.Appends, p.permit.Binding) != nil {
-		r.replies.add(r.door, p, nil)
-	} else {
+	if a.isProbe || len(a.Appends) > 0 && r.intake.Add(p, a.Appends, p.permit.Binding) != nil {
+		packet := r.replies.begin(r.door)
+		if a.health != nil {
+			packet = datagram.AppendFrame(packet, wire.TypeProbed, a.health.AppendTo)
+		}
+		r.replies.end(p, p.SealReply(packet, p.passed, p.held))
+	} else if len(a.Appends) > 0 {
 		p.hold(a.Slots)
 	}
 }
@@ -96,8 +127,21 @@ const replyShare = 64
 
 var replyBatches = sync.Pool{New: func() any { return &replyBatch{data: make([]byte, 0, replyShare*datagram.MaxSize)} }}
 
-// add seals a reply, with an answer unless that is nil. It needs the path's lock.
+// add seals a reply with an answer. It needs the path's lock.
 func (r *replies) add(d *Door, p *path, a *bundler.Answer) {
+	packet := datagram.AppendFrame(r.begin(d), wire.TypeCredit, a.Credit.AppendTo)
+	if a.Held > 0 {
+		packet = datagram.AppendFrame(packet, wire.TypeHeld, func(b []byte) []byte { return wire.AppendHeld(b, a.Held) })
+	}
+	packet = datagram.AppendFrame(packet, wire.TypeAcks, a.AppendAcks)
+	for i := range a.Acks {
+		p.release(wire.WindowSlotOf(a.Acks[i].Tag))
+	}
+	r.end(p, p.SealReply(packet, p.passed, p.held))
+}
+
+// begin returns the start of the next reply.
+func (r *replies) begin(d *Door) []byte {
 	if r.replyBatch != nil && len(r.packets) == replyShare {
 		go replies{r.replyBatch}.send(d)
 		r.replyBatch = nil
@@ -105,18 +149,12 @@ func (r *replies) add(d *Door, p *path, a *bundler.Answer) {
 	if r.replyBatch == nil {
 		r.replyBatch = replyBatches.Get().(*replyBatch)
 	}
-	packet := datagram.BeginReply(r.data[len(r.data):])
-	if a != nil {
-		packet = datagram.AppendFrame(packet, wire.TypeCredit, a.Credit.AppendTo)
-		if a.Held > 0 {
-			packet = datagram.AppendFrame(packet, wire.TypeHeld, func(b []byte) []byte { return wire.AppendHeld(b, a.Held) })
-		}
-		packet = datagram.AppendFrame(packet, wire.TypeAcks, a.AppendAcks)
-		for i := range a.Acks {
-			p.release(wire.WindowSlotOf(a.Acks[i].Tag))
-		}
-	}
-	if packet = p.SealReply(packet, p.passed, p.held); len(packet) <= int(p.allowed) {
+	return datagram.BeginReply(r.data[len(r.data):])
+}
+
+// end keeps a sealed reply, if the client has sent enough for it. It needs the path's lock.
+func (r *replies) end(p *path, packet []byte) {
+	if len(packet) <= int(p.allowed) {
 		p.allowed -= int32(len(packet))
 		r.packets, r.data = append(r.packets, socket.Packet{Data: packet, Peer: p.peer}), r.data[:len(r.data)+len(packet)]
 	}

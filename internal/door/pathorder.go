@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -22,12 +21,12 @@ const (
 
 // overtakers are the requests of one path that wait for an earlier one.
 type overtakers struct {
-	requests []datagram.Arrival // by number
-	timer    clock.Timer        // nil once the wait is over
+	requests []arrival   // by number
+	timer    clock.Timer // nil once the wait is over
 }
 
 // holdBack reports whether it has kept a request, to pass it on later and in order. It needs the path's lock.
-func (d *Door) holdBack(p *path, a datagram.Arrival, now clock.Instant) bool {
+func (d *Door) holdBack(p *path, a arrival, now clock.Instant) bool {
 	o := p.overtakers
 	if o == nil {
 		if a.Number <= p.passed+1 || len(a.Appends) == 0 && now.Sub(p.heardAt) >= probeAlone || d.paths.waiting.Load() >= maxWaitingPaths {
@@ -39,9 +38,9 @@ func (d *Door) holdBack(p *path, a datagram.Arrival, now clock.Instant) bool {
 	} else if len(o.requests) == maxOvertakers {
 		return false
 	}
-	a.Appends = bytes.Clone(a.Appends)
+	a.Appends, a.Frames = bytes.Clone(a.Appends), nil
 	o.requests = append(o.requests, a)
-	slices.SortFunc(o.requests, func(a, b datagram.Arrival) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(o.requests, func(a, b arrival) int { return cmp.Compare(a.Number, b.Number) })
 	n := len(o.requests)
 	if whole := o.requests[n-1].Number <= p.passed+uint32(n); (whole || n == maxOvertakers) && o.timer != nil && o.timer.Stop() {
 		o.timer = nil

@@ -14,7 +14,7 @@ import (
 // A door has at most so many paths, of about 1.5 KiB each. Further clients use their connections.
 const maxPaths = 1 << 17
 
-// path is the door's end of one client's path for appends.
+// path is the door's end of one client's path.
 type path struct {
 	mu sync.Mutex
 	datagram.Path
@@ -30,6 +30,11 @@ type path struct {
 	copies [wire.LastWindowSlot + 1]uint8 // that the door holds in each slot
 	peer   socket.Peer
 	*pathOrigin
+
+	caller       pathCaller
+	latestSecret atomic.Uint64 // of the session of its latest call
+	secrets      []wire.Secret // of those whose notices it gets; guarded by sessions.mu
+	gone         bool          // likewise
 }
 
 // pathOrigin never changes, and no append needs it.
@@ -70,7 +75,10 @@ func (t *paths) reserve() (handle uint32, ok bool) {
 	return uint32(len(t.byHandle) - 1), true
 }
 
-func (t *paths) remove(p *path) {
+// removePath needs the lock of the paths.
+func (d *Door) removePath(p *path) {
+	t := &d.paths
+	d.sessions.dropPath(p)
 	t.byHandle[p.handle], t.free = nil, append(t.free, p.handle)
 	delete(t.byTicket, p.ticket)
 }
@@ -95,7 +103,7 @@ func (d *Door) expirePaths(now int64) (expired []*path) {
 	defer t.mu.Unlock()
 	for _, p := range expired {
 		if t.byHandle[p.handle] == p {
-			t.remove(p)
+			d.removePath(p)
 		}
 	}
 	return expired

@@ -9,11 +9,12 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// sessions knows which connection last opened or renewed each session. The leader sends every
+// sessions knows which connection and which path last opened or renewed each session. The leader sends every
 // notice to every door, so it needs no routes of its own, and none are lost in a failover.
 type sessions struct {
 	mu    sync.Mutex
 	conns map[wire.Secret]*conn
+	paths map[wire.Secret]*path
 	// arriving has the sessions whose first renewal on a connection is unanswered. Notices come on another link, and may overtake the reply.
 	arriving map[wire.Secret]*conn
 	// passes has the id of the secret behind each connection's latest pass.
@@ -108,14 +109,17 @@ func (s *sessions) drop(c *conn) {
 	}
 }
 
-// notify passes on the notices of a Notices frame that concern this door's clients.
-func (s *sessions) notify(body []byte) error {
+// notify passes on the notices of a Notices frame that concern this door's connections, and returns those for its paths.
+func (s *sessions) notify(body []byte) (onPaths []pathNotice, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(body) > 0 {
 		n, rest, err := wire.ParseNotice(body)
 		if err != nil {
-			return err
+			return onPaths, err
+		}
+		if p := s.paths[n.Secret]; p != nil {
+			onPaths = append(onPaths, pathNotice{n, p})
 		}
 		bound, arriving := s.conns[n.Secret], s.arriving[n.Secret]
 		if bound != nil {
@@ -129,5 +133,5 @@ func (s *sessions) notify(body []byte) error {
 		}
 		body = rest
 	}
-	return nil
+	return onPaths, nil
 }

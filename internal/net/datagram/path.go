@@ -10,9 +10,9 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
-// A request on a path is: first byte, the door's handle u32, number u32, sealed(slots u32, size u16, appends, padding).
+// A request on a path is: first byte, the door's handle u32, number u32, sealed(slots u32, size u16, appends, frames, zeros).
 // A reply is: first byte, number u32, sealed(the highest number taken u32, slots that the door holds u32, frames).
-// The appends are the body of an Appends frame, and a request with none is a probe. Each frame of a reply is: type u8, size u16, body.
+// The appends are the body of an Appends frame, and a request with no append or call is a probe. Each frame is: type u8, size u16, body.
 //
 // Sealing is AES-128-GCM, and covers what precedes it. The nonce is the first byte and the number, which starts at 1 in each direction.
 const (
@@ -102,31 +102,34 @@ func (p *Path) Spent() bool { return p.sent >= 64*rekeyAfter }
 
 // Appends is a request that is being filled. The zero value is a probe.
 type Appends struct {
-	slots       wire.WindowSlots
-	size, count int
-	packet      [MaxSize]byte
+	slots   wire.WindowSlots
+	size    int
+	answers int // the bytes that the door needs for them
+	frames  []byte
+	packet  [MaxSize]byte
 }
 
 // Add copies an item of an Appends frame into the request, if it fits.
 func (a *Appends) Add(item []byte, slot wire.WindowSlot) bool {
-	if a.size+len(item) > MaxAppends || (a.count+1)*answerSize > MaxSize {
+	if a.size+len(a.frames)+len(item) > MaxAppends || a.answers+answerSize > MaxSize {
 		return false
 	}
 	a.size += copy(a.packet[requestStart+a.size:], item)
-	a.slots, a.count = a.slots|slot.Bit(), a.count+1
+	a.slots, a.answers = a.slots|slot.Bit(), a.answers+answerSize
 	return true
 }
 
 // SealAppends empties the request, and returns its packet, which is valid until the next Add.
 func (p *Path) SealAppends(a *Appends) []byte {
 	end := requestStart + a.size
-	packet := a.packet[:max(end, max(a.count, 1)*answerSize-tagSize)]
+	end += copy(a.packet[end:], a.frames)
+	packet := a.packet[:max(end, max(a.answers, answerSize)-tagSize)]
 	clear(packet[end:])
 	packet[0] = firstOfAppends
 	le.PutUint32(packet[1:], p.handle)
 	le.PutUint32(packet[requestHead:], uint32(a.slots))
 	le.PutUint16(packet[requestHead+4:], uint16(a.size))
-	a.slots, a.size, a.count = 0, 0, 0
+	a.slots, a.size, a.answers, a.frames = 0, 0, 0, a.frames[:0]
 	return p.seal(packet, requestHead)
 }
 
@@ -141,6 +144,7 @@ func HandleOf(packet []byte) (handle uint32, ok bool) {
 // Arrival is a request that a door has opened.
 type Arrival struct {
 	Appends []byte
+	Frames  []byte
 	Slots   wire.WindowSlots
 	Number  uint32
 	// Newest says that no later request has come, so its sender's address is where the client is now.
@@ -153,7 +157,8 @@ func (p *Path) OpenAppends(packet []byte) (Arrival, bool) {
 	if !ok || int(le.Uint16(plain[4:])) > len(plain[6:]) {
 		return Arrival{}, false
 	}
-	return Arrival{plain[6:][:le.Uint16(plain[4:])], wire.WindowSlots(le.Uint32(plain)), le.Uint32(packet[requestHead-4:]), newest}, true
+	end := 6 + int(le.Uint16(plain[4:]))
+	return Arrival{plain[6:end], plain[end:], wire.WindowSlots(le.Uint32(plain)), le.Uint32(packet[requestHead-4:]), newest}, true
 }
 
 // BeginReply appends the start of a reply. AppendFrame and SealReply follow.
@@ -176,6 +181,7 @@ func (p *Path) SealReply(packet []byte, highest uint32, held wire.WindowSlots) [
 }
 
 // Reply is one that a client has opened. When it was sealed, the door held just these slots of the requests up to Highest.
+// That is 0 in the reply to a call.
 type Reply struct {
 	Highest uint32
 	Held    wire.WindowSlots
