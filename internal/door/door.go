@@ -9,7 +9,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +77,7 @@ type Voter interface {
 // Door serves clients.
 type Door struct {
 	cfg        Config
+	name       string
 	ctx        context.Context
 	stop       context.CancelFunc
 	tasks      sync.WaitGroup
@@ -121,7 +124,7 @@ type Door struct {
 
 // Start links a door to the servers. Call Serve to take clients.
 func Start(cfg Config) *Door {
-	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
+	d := &Door{cfg: cfg, name: strconv.FormatUint(rand.Uint64(), 16), conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
 	d.paths.byTicket, d.places.byKey = map[datagram.Ticket]*path{}, map[uint64]int{}
 	d.frameRoom.all = semaphore.NewWeighted(maxArriving)
 	d.ctx, d.stop = context.WithCancel(context.Background())
@@ -141,6 +144,9 @@ func Start(cfg Config) *Door {
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
 }
+
+// Name tells this door from others at the same address.
+func (d *Door) Name() string { return d.name }
 
 // Serve takes clients from l, in the background, until the door closes. Connections that speak
 // HTTP go to serveHTTP, which returns when it is done with one.

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 )
 
+// FramesProtocol is the name that a client may offer in its TLS handshake, to learn that it has reached a door and not a proxy for HTTP.
+const FramesProtocol = "driftproof/1"
+
 // isHTTP tells the two protocols of a door's port apart. HTTP/1 and HTTP/2 both begin with a word
 // in capitals, and a frame with its version, which is a small number.
 func isHTTP(first []byte) bool { return 'A' <= first[0] && first[0] <= 'Z' }

@@ -128,7 +128,9 @@ type Welcome struct {
 	// The door has too few open files left to take standbys. Its peers are as full, so the client keeps its own at a server.
 	NoStandbys bool `protobuf:"varint,43,opt,name=no_standbys,json=noStandbys,proto3" json:"no_standbys,omitempty"`
 	// A client's credit in each set before its first answer, and after it has been idle. It shrinks as the door's clients grow in number.
-	FirstCredit   uint32       `protobuf:"varint,44,opt,name=first_credit,json=firstCredit,proto3" json:"first_credit,omitempty"`
+	FirstCredit uint32 `protobuf:"varint,44,opt,name=first_credit,json=firstCredit,proto3" json:"first_credit,omitempty"`
+	// What the door's answers over HTTP have as Driftproof-Door. Behind a load balancer, it shows whether two connections lead to the same door.
+	DoorName      string       `protobuf:"bytes,90,opt,name=door_name,json=doorName,proto3" json:"door_name,omitempty"`
 	Revocations   *Revocations `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -267,6 +269,13 @@ func (x *Welcome) GetFirstCredit() uint32 {
 		return x.FirstCredit
 	}
 	return 0
+}
+
+func (x *Welcome) GetDoorName() string {
+	if x != nil {
+		return x.DoorName
+	}
+	return ""
 }
 
 func (x *Welcome) GetRevocations() *Revocations {
@@ -4364,7 +4373,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandby\"\xd6\x04\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\"\xf3\x04\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -4382,7 +4391,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aversion\x18* \x01(\rR\aversion\x12\x1f\n" +
 	"\vno_standbys\x18+ \x01(\bR\n" +
 	"noStandbys\x12!\n" +
-	"\ffirst_credit\x18, \x01(\rR\vfirstCredit\x12<\n" +
+	"\ffirst_credit\x18, \x01(\rR\vfirstCredit\x12\x1b\n" +
+	"\tdoor_name\x18Z \x01(\tR\bdoorName\x12<\n" +
 	"\vrevocations\x18< \x01(\v2\x1a.driftproof.v1.RevocationsR\vrevocations\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +

@@ -177,7 +177,7 @@ func (n *Node) doorConfig(network *transport.Network, clients net.Listener) door
 	var config *tls.Config
 	if n.TLS != nil {
 		config = n.TLS.DoorTLS()
-		config.NextProtos = []string{"h2", "http/1.1"}
+		config.NextProtos = []string{door.FramesProtocol, "h2", "http/1.1"}
 	}
 	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),

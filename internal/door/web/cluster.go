@@ -2,7 +2,6 @@ package web
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 
@@ -24,10 +23,10 @@ const DoorHeader = "Driftproof-Door"
 
 // onlyFor refuses a request that is meant for another cluster, before its key or its body is looked at.
 func onlyFor(cluster string, d *door.Door, next http.Handler) http.Handler {
-	refusals, self := connect.NewErrorWriter(), strconv.FormatUint(rand.Uint64(), 16)
+	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(ClusterHeader, cluster)
-		w.Header().Set(DoorHeader, self)
+		w.Header().Set(DoorHeader, d.Name())
 		if err := checkCluster(cluster, r); err != nil {
 			w.Header().Set("Connection", "close") // a load balancer may pick another door next time
 			_ = refusals.Write(w, r, connectError(err))

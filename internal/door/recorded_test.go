@@ -1,0 +1,131 @@
+package door
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+var update = flag.Bool("update", false, "write the recorded frames again")
+
+const recordedFrames = "../../clients/conformance/testdata/frames.json"
+
+// A recordedAppend is a batch, and the frame in which a client sends it first on a connection. Bytes are in base64.
+type recordedAppend struct {
+	Secret, Token, Seq, Mark uint64
+	Shard                    uint32
+	OfBlock                  bool
+	Cursor                   string
+	Events                   []wire.Item
+	Frame                    []byte
+}
+
+// A recordedAnswer is a door's frame, and what it says.
+type recordedAnswer struct {
+	Says  string
+	Frame []byte
+}
+
+// The Java client's tests check the same file, so a change of a format fails there too until the client follows.
+func TestRecordedFramesAreThoseOfToday(t *testing.T) {
+	var lines []string
+	add := func(name string, value any) {
+		text, err := json.Marshal(map[string]any{name: value})
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines = append(lines, string(text))
+	}
+	add("hello", wire.AppendFrame(nil, wire.TypeHello, wire.AppendMessage(nil, &pb.Hello{Cluster: "hårbor", Key: "dp_key", Founding: 1<<63 + 5})))
+	add("probe", wire.AppendFrame(nil, wire.TypeProbe, wire.AppendProbe(nil)))
+	for _, a := range appendsToRecord() {
+		add("append", a.coded())
+	}
+	for _, a := range answersToRecord() {
+		add("answer", a)
+	}
+	for status := wire.Stored; status < wire.Unmarked; status++ {
+		add("status", []any{int(status), status.String()})
+	}
+	for _, us := range []time.Duration{-5, 0, 249, 251, 1200, 82_000, 930_000, 931_000, 60_000_000} {
+		add("trip", []any{us, wire.TripFor(us * time.Microsecond).Tag()})
+	}
+	want := []byte("[\n" + strings.Join(lines, ",\n") + "\n]\n")
+	if *update {
+		if err := os.WriteFile(recordedFrames, want, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := os.ReadFile(recordedFrames); err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("%s is out of date (%v): run this test with -update, and then the Java client's tests", recordedFrames, err)
+	}
+}
+
+func appendsToRecord() []recordedAppend {
+	event := func(shard int, subject string, size int) wire.Item {
+		return wire.Item{Shard: shard, Subject: subject, Data: bytes.Repeat([]byte{0xff, 0, 'a'}, size)[:size]}
+	}
+	all := []recordedAppend{
+		{Events: []wire.Item{event(0, "", 0)}},
+		{Secret: 1<<64 - 1, Shard: 1<<32 - 1, Token: 1<<53 - 1, Seq: 1 << 52, Mark: 1<<64 - 2, Events: []wire.Item{event(0, "", 200)}},
+		{Cursor: strings.Repeat("c", wire.MaxCursorBytes), Events: []wire.Item{event(0, "påke", 127), event(0, "", 128), event(0, strings.Repeat("s", wire.MaxSubjectBytes), 0)}},
+		{Cursor: "alone"},
+		{Cursor: "alone", OfBlock: true, Mark: 9},
+		{Cursor: "parts", OfBlock: true, Events: []wire.Item{event(4, "", 1), event(4, "parcel", 2), event(300, "", 130), event(4, "", 0)}},
+	}
+	for _, size := range []int{2, 3, 6, 7, 30, 31, 32, 63, 76} { // a save's sum takes its bytes by 32, 8, 4 and 1
+		all = append(all, recordedAppend{Cursor: strings.Repeat("c", size), OfBlock: true, Events: []wire.Item{event(1, "", size)}})
+	}
+	return all
+}
+
+// coded goes the way of a batch that came over gRPC, since a client may repeat a batch either way.
+func (a recordedAppend) coded() recordedAppend {
+	a.Secret, a.Token, a.Seq = max(a.Secret, 77), max(a.Token, 3), max(a.Seq, 10)
+	b := Batch{Append: wire.Append{Secret: wire.Secret(a.Secret), Shard: wire.ShardID(a.Shard), Token: wire.Token(a.Token), Seq: wire.Seq(a.Seq), Cursor: []byte(a.Cursor)}}
+	if a.OfBlock || len(a.Events) == 0 {
+		b.Save, b.Items = 1, a.Events
+	} else {
+		for _, e := range a.Events {
+			b.Messages = append(b.Messages, wire.Message{Subject: e.Subject, Data: e.Data})
+		}
+	}
+	var t bundler.Tagged
+	b.code(&t, nil, wire.BindingOf(nil))
+	t.Secret, t.Size = b.Secret, uint32(len(t.Coded))
+	item := wire.AppendTagged(wire.ErasureMark(a.Mark).AppendTo(nil), wire.UnknownTrip.Tag()|1, &t.Append)
+	a.Frame = wire.AppendFrame(nil, wire.TypeAppends, append(item, t.Coded...))
+	return a
+}
+
+func answersToRecord() (all []recordedAnswer) {
+	add := func(t wire.Type, body []byte, says ...any) {
+		all = append(all, recordedAnswer{strings.TrimSpace(fmt.Sprintln(says...)), wire.AppendFrame(nil, t, body)})
+	}
+	welcome := &pb.Welcome{Cluster: "c", Doors: []string{"a:1", "b:1"}, SlotSets: []byte{0, 1, 200}, Founding: 7, Zones: map[string]string{"a:1": "z"},
+		FirstCredit: 4096, DoorName: "9f", Revocations: &pb.Revocations{Revoked: []string{"1/x"}}}
+	add(wire.TypeWelcome, wire.AppendMessage(nil, welcome), "welcome", "9f", "0001c8", 4096)
+	add(wire.TypeWelcome, nil, "welcome", "", "", 64<<10)
+	add(wire.TypeError, wire.AppendMessage(nil, pb.Errorf(pb.Code_CODE_DENIED, "no")), "error", pb.Code_CODE_DENIED, "no")
+	for _, c := range []wire.Credit{{Set: 200, Bytes: 9}, {Bytes: wire.MaxCredit + 1, Mark: 1<<64 - 1}, {Set: 1, Pause: 1500 * time.Microsecond}, {Mark: 5, Pause: time.Hour}} {
+		read, _ := wire.ParseCredit(c.AppendTo(nil))
+		add(wire.TypeCredit, c.AppendTo(nil), "credit", read.Set, read.Bytes, read.Mark, read.Pause.Microseconds())
+	}
+	add(wire.TypeHeld, wire.AppendHeld(nil, time.Hour), "held", time.Hour.Microseconds())
+	acks := wire.Ack{Tag: 2, Shard: 3, Token: 4, Seq: wire.SaveSeq(5), Status: wire.SetStopped}.AppendTo(wire.Ack{Tag: 1 << 31, Shard: 1 << 31, Token: 1 << 52, Seq: 6, Status: wire.Stored}.AppendTo(nil))
+	add(wire.TypeAcks, acks, "ack", 1<<31, 1<<31, 1<<52, 6, int(wire.Stored), "ack", 2, 3, 4, wire.SaveSeq(5), int(wire.SetStopped))
+	for _, p := range []wire.Probed{{HasLeader: true}, {HoldsAppends: true}, {Receiving: true}, {LeaderIsLate: true}} {
+		add(wire.TypeProbed, p.AppendTo(nil), "probed", p.HasLeader, p.HoldsAppends, p.Receiving, p.LeaderIsLate)
+	}
+	add(wire.TypeNotices, wire.Notice{Secret: 1, Version: 2}.AppendTo(nil))
+	return all
+}
