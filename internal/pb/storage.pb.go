@@ -581,7 +581,10 @@ type LedgerUpdate struct {
 	// The latest sums that came before `lineage`. Left out if that is as before.
 	Earlier []*EarlierLineage `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// From version 5: the sender's epoch. The state comes with each new one.
-	Epoch         uint64 `protobuf:"fixed64,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"fixed64,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// From version 7: the state has only the names of archived runs that these steps add to those that the connection carried last.
+	// Each step is three counts: the names to keep, to drop and to add.
+	ArchivedSteps []uint32 `protobuf:"varint,13,rep,packed,name=archived_steps,json=archivedSteps,proto3" json:"archived_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +701,13 @@ func (x *LedgerUpdate) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *LedgerUpdate) GetArchivedSteps() []uint32 {
+	if x != nil {
+		return x.ArchivedSteps
+	}
+	return nil
 }
 
 // EarlierLineage is a sum that a log's lineage had until just before an index.
@@ -1832,7 +1842,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
 	"\x06queued\x18\a \x01(\x04R\x06queued\x12\x14\n" +
-	"\x05asked\x18\b \x01(\x04R\x05asked\"\xaa\x03\n" +
+	"\x05asked\x18\b \x01(\x04R\x05asked\"\xd1\x03\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1847,7 +1857,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04loan\x18\n" +
 	" \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x12=\n" +
 	"\aearlier\x18\v \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\x12\x14\n" +
-	"\x05epoch\x18\f \x01(\x06R\x05epoch\"B\n" +
+	"\x05epoch\x18\f \x01(\x06R\x05epoch\x12%\n" +
+	"\x0earchived_steps\x18\r \x03(\rR\rarchivedSteps\"B\n" +
 	"\x0eEarlierLineage\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\aR\alineage\"\xa7\x01\n" +

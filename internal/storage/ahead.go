@@ -76,7 +76,7 @@ func (s *set) layoutAhead() *layout {
 	if len(refuted) > 0 || runs.Reach(catalog.Origin) < end.Index {
 		return nil
 	}
-	return &layout{runs: runs, state: s.state, chain: chain}
+	return &layout{runs: runs, listing: catalog.ListingOf(runs), state: s.state, chain: chain}
 }
 
 // serve is set.serve for a layout ahead, whose runs nothing replaces.

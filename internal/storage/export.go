@@ -52,7 +52,7 @@ const splitGroups = 64
 // hold more at either end.
 func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, tip Tip, through uint64, first firstKept,
 	send func(func(io.Writer) (run.Info, error)) error) error {
-	after, blocks := tip.Index, &showingProgress{src: s.blocks(ctx, r, h, scan), clock: s.cfg.Clock, last: s.cfg.Clock.Boot()}
+	after, blocks := tip.Index, &showingProgress{src: s.allBlocks(ctx, r, h), clock: s.cfg.Clock, last: s.cfg.Clock.Boot()}
 	add := func(write func(io.Writer) (run.Info, error)) error {
 		return send(func(dst io.Writer) (run.Info, error) {
 			blocks.dst = dst

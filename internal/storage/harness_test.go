@@ -42,6 +42,8 @@ type voter struct {
 	sealed  uint64
 	// frozen keeps the ledger from being sealed further.
 	frozen bool
+	// changing has the ledger show a change of members.
+	changing bool
 	// later is added to the service time of each poll.
 	later    time.Duration
 	archived []string
@@ -145,6 +147,9 @@ func (v *voter) setState() *pb.SetState {
 	s.SealedWindows, _ = v.history.cutsThrough(v.sealed)
 	for _, n := range v.members {
 		s.Members = append(s.Members, proto.CloneOf(n.member))
+	}
+	if v.changing {
+		s.Next = s.Members
 	}
 	return s
 }

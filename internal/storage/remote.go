@@ -22,6 +22,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/turns"
 	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // updateBacklog bytes of updates may wait for one node. It is far more than a whole ledger.
@@ -43,6 +44,7 @@ type Remote struct {
 	mu             sync.Mutex
 	out            *wire.Outbox    // nil while there is no connection
 	started        map[uint32]bool // the sets that have had a first update on it, and taken it
+	carried        carriedNames
 }
 
 // Dial returns a node, which it connects to as needed.
@@ -76,7 +78,7 @@ func (r *Remote) UpdateLedger(u *pb.LedgerUpdate) bool {
 	}
 	r.started[u.GetSet()] = true
 	r.progress.Sent.Add(1)
-	r.out.SendCall(typeUpdate, r.progress.Sent.Load(), u)
+	r.out.SendCall(typeUpdate, r.progress.Sent.Load(), r.carried.shorten(u, r.client.Net.Versions().Current() >= version.V7))
 	return true
 }
 
@@ -88,7 +90,7 @@ func (r *Remote) LedgerProgress() (offered, taken uint64) {
 func (r *Remote) feedOver(conn net.Conn) {
 	defer r.progress.CloseIfSilent(conn, r.client.Clock)()
 	r.mu.Lock()
-	r.out, r.started = wire.NewOutbox(conn, updateBacklog), map[uint32]bool{}
+	r.out, r.started, r.carried = wire.NewOutbox(conn, updateBacklog), map[uint32]bool{}, carriedNames{}
 	r.mu.Unlock()
 	for frames := wire.NewReader(conn); ; {
 		t, body, err := frames.Next()

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -64,10 +65,12 @@ func (s *set) withContents(ctx context.Context, w rewriting, use func(run.Conten
 	var readers []*run.Reader
 	defer func() { run.Merge(cursors...).Close() }()
 	for _, r := range w.parts {
-		c, err := s.seek(ctx, r, 0, 0)
+		h, err := s.catalog.Hold(r)
 		if err != nil {
 			return err
 		}
+		blocks := s.allBlocks(ctx, r, h)
+		c := runCursor{FileCursor: h.Seek(blocks, 0, 0), handle: h, blocks: blocks}
 		cursors, readers = append(cursors, c), append(readers, c.handle.Reader)
 	}
 	contents := run.Merged(readers, cursors, w.level)
@@ -119,4 +122,12 @@ func (s *set) checkOffer(ctx context.Context, d *catalog.Draft) error {
 		return d.Verify(ctx)
 	}
 	return err
+}
+
+// allBlocks returns a reader for a job that goes through a run, wherever its blocks are.
+func (s *set) allBlocks(ctx context.Context, r catalog.Run, h *catalog.Handle) io.ReaderAt {
+	if r.Archived {
+		return s.archiver.Bulk(ctx, r.Info)
+	}
+	return h.File
 }

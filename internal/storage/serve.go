@@ -34,11 +34,11 @@ func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 	ctx, stop := context.WithCancel(n.ctx)
 	defer stop()
 	go clock.Every(ctx, n.cfg.Clock, remote.LinkTimeout/4, func() { out.SendBytes(typeUpdatesTaken, taken.Load(), nil) })
-	for {
+	for carried := (carriedNames{}); ; {
 		t, body, err := frames.Next()
 		count, body, garbled := wire.SplitID(body)
 		u := new(pb.LedgerUpdate)
-		if err != nil || garbled != nil || t != typeUpdate || wire.ParseMessage(body, u) != nil {
+		if err != nil || garbled != nil || t != typeUpdate || wire.ParseMessage(body, u) != nil || carried.restore(u) != nil {
 			return
 		}
 		if taken.Store(count); !n.UpdateLedger(u) {

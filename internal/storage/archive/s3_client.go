@@ -34,10 +34,14 @@ type s3Client struct {
 // hostedByName are the stores that want the bucket's name in the host's, and not in the path.
 var hostedByName = []string{".amazonaws.com", ".amazonaws.com.cn", ".googleapis.com", ".aliyuncs.com"}
 
+// idleConnections is more than the readers and jobs of a node use at once, so that no burst of requests costs handshakes.
+const idleConnections = 512
+
 func newS3Client(address s3Address) *s3Client {
 	c, host := new(s3Client), address.endpoint.Hostname()
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DisableCompression, transport.ForceAttemptHTTP2, transport.MaxIdleConnsPerHost = true, false, 16
+	transport.DisableCompression, transport.ForceAttemptHTTP2, transport.MaxIdleConnsPerHost = true, false, idleConnections
+	transport.MaxIdleConns = idleConnections
 	transport.TLSClientConfig = nil // the clone's still offers HTTP/2
 	var replies http.RoundTripper = checkedReplies{versionSigns{transport}}
 	if c.region.Store(new(cmp.Or(address.region, "us-east-1"))); address.region == "" {

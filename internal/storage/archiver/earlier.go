@@ -30,7 +30,7 @@ func (ar *Archiver) hasEarlierObjects() bool { return ar.cfg.Marker != 0 || len(
 
 // earlierRuns returns the committed runs that have events. An earlier release uploaded the others anywhere.
 func (ar *Archiver) earlierRuns() catalog.Runs {
-	return slices.DeleteFunc(Counting(ar.state().GetArchived()), func(a catalog.Run) bool { return a.Events == 0 })
+	return slices.DeleteFunc(slices.Clone(ar.Committed()), func(a catalog.Run) bool { return a.Events == 0 })
 }
 
 // markerIn returns an object of a marker in a listing that this node accepts, or "".

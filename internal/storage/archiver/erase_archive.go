@@ -122,7 +122,7 @@ var errTrimsHeld = errors.New("trims are held back")
 // compareTrims reads the index of an object that the ledger does not name. One that lacks kept events was written after
 // a trim that the log has lost, and must never take the place of a run.
 func (ar *Archiver) compareTrims(ctx context.Context, info run.Info, first func(wire.ShardID) wire.Seq) (lacksKept, hasTrimmed bool, _ error) {
-	index, err := run.Open(info, ar.Object(ctx, info, scan))
+	index, err := run.Open(info, ar.Bulk(ctx, info))
 	if err != nil {
 		return false, false, err
 	}

@@ -24,7 +24,7 @@ func (ar *Archiver) deleteObject(ctx context.Context, name string, checked succe
 		return fmt.Errorf("%s may have the last copy of some events: %w", name, err)
 	}
 	return ar.deleteIf(ctx, name, func(state *pb.SetState) bool {
-		a, covered := Counting(state.GetArchived()).Next(info.After)
+		a, covered := ar.ledger.of(state).counting.Next(info.After)
 		return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
 	})
 }
@@ -36,7 +36,7 @@ type successors map[run.Info]error
 // Even an unfinished upload may be the last copy, if a power cut has undone its rename.
 func (ar *Archiver) checkSuccessor(ctx context.Context, name string, checked successors) error {
 	info, _ := ar.ParseObject(name)
-	a, covered := Counting(ar.state().GetArchived()).Next(info.After)
+	a, covered := ar.Committed().Next(info.After)
 	if !covered || info.Events == 0 || a.Events == 0 || name != ar.ObjectName(info) && ar.holdsLocally(info) {
 		return nil
 	}

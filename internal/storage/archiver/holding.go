@@ -82,8 +82,7 @@ func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
 		err = stored.VerifyBlock(pieces, offset)
 	}
 	if err == nil {
-		ar.cfg.Places.Forget()
-		object := ar.Object(ctx, info, scan)
+		object := ar.Bulk(ctx, info)
 		if stored, err = run.Open(info, object); err == nil {
 			err = stored.Verify(ctx, object)
 		}

@@ -30,6 +30,12 @@ func (u *unreadObjects) failure(r catalog.Run) *run.Error {
 	return u.failures[r]
 }
 
+func (u *unreadObjects) runs() catalog.Runs {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(u.failures), func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) })
+}
+
 // NoteUnread reports an object until it reads well again.
 func (ar *Archiver) NoteUnread(r catalog.Run, failed *run.Error) {
 	u := &ar.unread
@@ -96,7 +102,7 @@ func (ar *Archiver) Reach(ctx context.Context, r catalog.Run) error {
 func isInIndex(failed *run.Error) bool { return failed != nil && !failed.InBlock && IsDamage(failed) }
 
 func (ar *Archiver) verifyIndex(ctx context.Context, info run.Info) error {
-	index, err := run.Open(info, ar.Object(ctx, info, scan))
+	index, err := run.Open(info, ar.Bulk(ctx, info))
 	if err != nil {
 		return err
 	}
@@ -117,17 +123,11 @@ func (ar *Archiver) noteIfInIndex(read error) {
 }
 
 // DamagedInIndex returns the committed runs whose objects are known to be damaged there, and not in a block.
-func (ar *Archiver) DamagedInIndex() (damaged catalog.Runs) {
-	u := &ar.unread
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for r, failed := range u.failures {
-		if isInIndex(failed) && slices.Contains(Counting(ar.state().GetArchived()), r) {
-			damaged = append(damaged, r)
-		}
-	}
-	slices.SortFunc(damaged, func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) })
-	return damaged
+func (ar *Archiver) DamagedInIndex() catalog.Runs {
+	return slices.DeleteFunc(ar.unread.runs(), func(r catalog.Run) bool {
+		a, _ := ar.Committed().Next(r.After)
+		return a != r || !isInIndex(ar.unread.failure(r))
+	})
 }
 
 // putBack uploads a committed run again, of which this node still has all the bytes. The object may be lost or
@@ -146,7 +146,7 @@ func (ar *Archiver) replaceLost(ctx context.Context, lost run.Info) *pb.ArchiveC
 	if r.Archived || r.Extent != lost.Extent || r.Info == lost || !ar.set.MayShare(ar.state().GetErasure().GetDisks(), r) {
 		return nil
 	}
-	bytes := ar.Object(ctx, lost, scan)
+	bytes := ar.Bulk(ctx, lost)
 	index, read := run.Open(lost, bytes)
 	if read == nil {
 		read = index.Verify(ctx, bytes)
@@ -162,12 +162,15 @@ func (ar *Archiver) isSwappedFor(own catalog.Run, committed run.Info) bool {
 	return own.Extent == committed.Extent && ar.unread.failure(own) != nil && ar.allowIfCurrent() == nil
 }
 
-// putBackEmpty puts back an archived run that has failed to read, if it has no events. Its index is then all of it.
-func (ar *Archiver) putBackEmpty(ctx context.Context, r catalog.Run) error {
-	if r.Events > 0 || ar.unread.failure(r) == nil {
-		return nil
+// putBackEmpty puts back the committed runs that have failed to read, if they have no events. The index of such a run is all of it.
+func (ar *Archiver) putBackEmpty(ctx context.Context, committed catalog.Runs) (err error) {
+	for _, r := range ar.unread.runs() {
+		a, _ := committed.Next(r.After)
+		if own, _ := ar.set.Runs().Next(r.After); r.Events == 0 && a == r && own == r {
+			err = cmp.Or(err, ar.putBack(ctx, r))
+		}
 	}
-	return ar.putBack(ctx, r)
+	return err
 }
 
 // IsDamage reports whether a read has failed for the bytes that an object holds.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -200,8 +201,7 @@ func (p *Places) send(ctx context.Context, to place, name string, data *io.Secti
 
 // verify reads all of an object afresh, and checks every checksum.
 func (p place) verify(ctx context.Context, name string, info run.Info) error {
-	p.Forget()
-	object := p.Reader(ctx, name, info.Bytes, true)
+	object := archive.Bulk(ctx, info.Bytes, func(ctx context.Context) io.ReaderAt { return p.Reader(ctx, name, info.Bytes, oneStream) })
 	stored, err := run.Open(info, object)
 	if err != nil {
 		return err

@@ -13,9 +13,11 @@ const triesAfterFailure = 3
 
 // Replacements returns the local runs that are to take the place of archived ones.
 func (ar *Archiver) Replacements() (waiting catalog.Runs) {
-	archived := Counting(ar.state().GetArchived())
+	archived := ar.Committed()
 	for _, r := range ar.set.Settled() {
-		if a, ok := archived.Next(r.After); ok && !r.Archived && r.Level >= Level && improves(r.Info, a.Info) {
+		if r.Archived || r.Level < Level {
+			continue
+		} else if a, ok := archived.Next(r.After); ok && improves(r.Info, a.Info) {
 			waiting = append(waiting, r)
 		}
 	}

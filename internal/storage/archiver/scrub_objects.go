@@ -34,9 +34,6 @@ func (ar *Archiver) Scrub(ctx context.Context) {
 		if at, err := ar.cfg.Places.current(); err == nil && !at.IsFolder() {
 			pause *= bucketSlowness
 		}
-		if ar.leads.Load() {
-			ar.cfg.Places.Forget() // the cache may have what a small archive held at the last pass
-		}
 		runs := ar.set.Runs()
 		start := rand.IntN(len(runs) + 1)
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
@@ -53,7 +50,7 @@ func (ar *Archiver) scrubObject(ctx context.Context, r catalog.Run, pace func(in
 		return // it has been replaced, or the scrub repairs it
 	}
 	defer h.Release()
-	err = h.Verify(ctx, pacedReader{ar.Object(ctx, r.Info, scan), pace})
+	err = h.Verify(ctx, pacedReader{ar.Bulk(ctx, r.Info), pace})
 	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock && ctx.Err() == nil {
 		ar.set.Suspect(failed)
 	} else if err == nil {

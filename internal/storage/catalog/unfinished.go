@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"sort"
 )
 
 // keepWholeRuns undoes each installation of an index that was cut short before any of the events had gone. The object was checked
@@ -15,7 +16,10 @@ func (c *Catalog) keepWholeRuns(found Runs) (_ Runs, err error) {
 			return false
 		}
 		at, digest := index.After, index.AfterDigest
-		for _, r := range whole {
+		for _, r := range whole[sort.Search(len(whole), func(i int) bool { return whole[i].After >= at }):] {
+			if r.After > at {
+				break
+			}
 			if r.After == at && r.AfterDigest == digest && r.Through <= index.Through {
 				at, digest = r.Through, r.Digest
 			}
