@@ -28,11 +28,18 @@ func (a asked) activity(ctx context.Context) (*pb.Response, error) {
 	return &pb.Response{Body: &pb.Response_Activity{Activity: resp}}, nil
 }
 
+// clockRates looks at a few sessions at a time, since appends wait meanwhile.
 func (r *Replica) clockRates() (rates []state.ClockRate) {
-	_, _ = r.view(func(m *state.Machine) error {
-		rates = m.ClockRates()
-		return nil
-	})
+	const atOnce = 2048
+	var some []state.ClockRate
+	for from, more := 0, true; more; from += atOnce {
+		some, more = some[:0], false
+		_, _ = r.view(func(m *state.Machine) error {
+			some, more = m.ClockRates(some, from, atOnce)
+			return nil
+		})
+		rates = append(rates, some...)
+	}
 	return rates
 }
 

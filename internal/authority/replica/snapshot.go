@@ -176,13 +176,17 @@ func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err
 	var pieces []byte
 	pacer := priority.NewPacer(nil)
 	for done := false; !done && err == nil; {
-		n := r.giveWay()
-		r.mu.Lock()
-		for pieces = pieces[:0]; n > 0 && !done; n-- {
-			chunk, done = snapshot.Next(chunk[:0])
-			pieces = append(pieces, chunk...)
+		if !snapshot.NeedsMachine() {
+			pieces, done = snapshot.Next(pieces)
+		} else {
+			n := r.giveWay()
+			r.mu.Lock()
+			for pieces = pieces[:0]; n > 0 && !done && snapshot.NeedsMachine(); n-- {
+				chunk, done = snapshot.Next(chunk[:0])
+				pieces = append(pieces, chunk...)
+			}
+			r.mu.Unlock()
 		}
-		r.mu.Unlock()
 		size += int64(len(pieces))
 		pacer.Worked(len(pieces))
 		if _, err = w.Write(pieces); err == nil {

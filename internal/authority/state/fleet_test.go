@@ -288,13 +288,13 @@ func TestClockRates(t *testing.T) {
 	for range 2 {
 		for range 50 { // for a loss of 9% to outgrow the time between renewals
 			f.run(time.Second)
-			for _, r := range f.m.ClockRates() {
+			for _, r := range f.clockRates() {
 				if r.Odd && r.Rate > 1 {
 					t.Fatalf("at %v a clock looks fast: %+v", f.now, r)
 				}
 			}
 		}
-		rates := f.m.ClockRates()
+		rates := f.clockRates()
 		if len(rates) != 3 || f.m.Stats().OddClocks != 1 || !rates[1].Odd {
 			t.Fatalf("%+v", rates)
 		}

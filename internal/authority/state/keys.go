@@ -276,12 +276,12 @@ func (m *Machine) revokeKey(by, id uint64) error {
 // renew either, so they end at their deadlines, and only then do their shards go to others.
 func (m *Machine) barSessions(key uint64) {
 	m.out.Barred = true
-	for _, s := range m.sessions {
+	for id, s := range m.sessions {
 		if s != nil && s.key == key {
-			m.editSession(s)
-			m.out.Owners = true
+			m.writers[id], m.out.Owners = writer{}, true
 		}
 	}
+	m.beginRefiling(refiling{key: key})
 }
 
 func (kr *keyring) authenticate(hash []byte) (*pb.Response, error) {

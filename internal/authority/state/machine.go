@@ -38,9 +38,10 @@ type Machine struct {
 	logNotes
 	epochBook
 	leaseWait
-	names  names
-	stamps stampBook
-	leases int // shards in a writable phase
+	names    names
+	stamps   stampBook
+	refiling refiling
+	leases   int // shards in a writable phase
 	// listedLosses is replaced, and never changed in place.
 	listedLosses []uint64
 
@@ -207,6 +208,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 			m.timeNewBlocks()
 			m.cutIdle()
 			m.cutForErasure()
+			m.copyEnds()
 		}
 	case wire.KindDeal:
 		m.work()

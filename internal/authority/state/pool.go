@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -77,6 +78,7 @@ type pool struct {
 	// mostLoaded has the members that are fit to work, and leastLoaded those of them that have room under the cap.
 	leastLoaded, mostLoaded heap[*holding]
 	atLoad                  map[int]int    // how many fit members have each load, of those that could give up a block
+	keeping                 map[int]int    // how many fit members keep each number of shards
 	departed                int            // the ordinary blocks of live sessions that have left, and of members that are spared
 	newcomers               heap[*holding] // those of leastLoaded that joined after the latest turnover began
 	filledFirst             heap[*holding] // those of newcomers that are never kept clear
@@ -93,7 +95,7 @@ type blockCount struct{ busy, held int16 }
 type indexKey struct {
 	// load is its burden and the ordinary blocks that it keeps. For a member that is spared, those are a part of the burden.
 	load, burden, ordinary int
-	blocks                 int // that it keeps
+	shards, blocks         int // that it keeps
 	// pressure orders the members for recalls.
 	pressure                 int
 	newcomer                 bool
@@ -117,7 +119,7 @@ func (ps *poolTable) addPool(name string, block uint32) *pool {
 	pressed := func(a, b *holding) bool {
 		return a.indexed.pressure > b.indexed.pressure || (a.indexed.pressure == b.indexed.pressure && a.session.id > b.session.id)
 	}
-	p := &pool{name: name, number: len(ps.pools), firstSlot: uint32(len(ps.pools)), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
+	p := &pool{name: name, number: len(ps.pools), firstSlot: uint32(len(ps.pools)), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{}, keeping: map[int]int{},
 		leastLoaded: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.leastLoadedAt }},
 		mostLoaded:  heap[*holding]{less: pressed, place: func(h *holding) *int { return &h.mostLoadedAt }},
 		probation:   heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
@@ -155,11 +157,13 @@ func (p *pool) span(block uint32) (first, end uint32) {
 func (p *pool) blocksOf(shards int) int { return (shards + int(p.block) - 1) / int(p.block) }
 
 // maxLoad is the cap in blocks.
-func (p *pool) maxLoad() int {
-	if p.maxPerWorker == 0 {
+func (p *pool) maxLoad() int { return p.maxLoadAt(p.maxPerWorker) }
+
+func (p *pool) maxLoadAt(maxPerWorker uint32) int {
+	if maxPerWorker == 0 {
 		return math.MaxInt
 	}
-	return int(p.maxPerWorker / p.block)
+	return int(maxPerWorker / p.block)
 }
 
 func (p *pool) countPhase(index uint32, from, to phase) {
@@ -181,15 +185,15 @@ func (p *pool) countPhase(index uint32, from, to phase) {
 }
 
 // file brings the indexes up to date with a holding, whose session may or may not be fit to work.
-func (p *pool) file(h *holding, fit bool) {
+func (p *pool) file(h *holding, fit bool, maxLoad int) {
 	onProbation := fit && h.member && h.onProbation
 	fit = fit && h.member && !h.onProbation
-	now := indexKey{blocks: p.blocksOf(h.kept), ordinary: max(p.blocksOf(h.kept)-h.heavy, 0), burden: h.weight + h.elsewhere,
-		fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
+	now := indexKey{shards: h.kept, blocks: p.blocksOf(h.kept), ordinary: max(p.blocksOf(h.kept)-h.heavy, 0), burden: h.weight + h.elsewhere,
+		fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < maxLoad,
 		departing: !h.member && !h.session.ended, established: fit && h.established(), onProbation: onProbation}
 	now.load, now.newcomer = now.burden+now.ordinary, now.hasRoom && h.isNewcomer()
 	switch {
-	case p.blocksOf(h.kept) > p.maxLoad():
+	case p.blocksOf(h.kept) > maxLoad:
 		now.pressure = math.MaxInt/2 + now.load
 	case fit && h.spared():
 		now.burden, now.departing = now.load, true
@@ -221,11 +225,16 @@ func (p *pool) tally(f indexKey, n int) {
 	}
 	if f.fit {
 		p.countBurden(f.burden, n)
+		addToCount(p.keeping, f.shards, n)
 	}
 	if f.fit && f.pressure > 0 {
-		if p.atLoad[f.load] += n; p.atLoad[f.load] == 0 {
-			delete(p.atLoad, f.load)
-		}
+		addToCount(p.atLoad, f.load, n)
+	}
+}
+
+func addToCount(counts map[int]int, of, n int) {
+	if counts[of] += n; counts[of] == 0 {
+		delete(counts, of)
 	}
 }
 
@@ -246,12 +255,8 @@ func (p *pool) info() *pb.PoolInfo {
 	if p.group != nil {
 		info.Spec.Group = &pb.GroupSpec{Prefix: p.group.Prefix, FromNow: p.group.FromNow}
 	}
-	for i, h := range p.mostLoaded.items {
-		kept := uint32(h.kept)
-		if i == 0 || kept < info.LeastPerWorker {
-			info.LeastPerWorker = kept
-		}
-		info.MostPerWorker = max(info.MostPerWorker, kept)
+	if kept := slices.Collect(maps.Keys(p.keeping)); len(kept) > 0 {
+		info.LeastPerWorker, info.MostPerWorker = uint32(slices.Min(kept)), uint32(slices.Max(kept))
 	}
 	return info
 }

@@ -53,6 +53,7 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 			m.raiseBlockTokens(p)
 		}
 	}
+	m.reindex() // info reads the indexes
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }
 
@@ -112,11 +113,9 @@ func (m *Machine) resize(p *pool, shards, maxPerWorker uint32) {
 		}
 		m.recall(p, size/p.block) // a short last block has gained vacant shards
 	}
-	if p.maxPerWorker != maxPerWorker {
-		p.maxPerWorker = maxPerWorker
-		for _, h := range p.mostLoaded.items {
-			m.editSession(h.session)
-		}
+	earlier := p.maxPerWorker
+	if p.maxPerWorker = maxPerWorker; earlier != maxPerWorker && p.members > 0 {
+		m.beginRefiling(refiling{pool: p, maxPerWorker: earlier})
 	}
 }
 

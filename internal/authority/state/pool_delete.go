@@ -80,6 +80,7 @@ func (m *Machine) deletePool(p *pool) error {
 	} else if err := m.dropShards(p, 0); err != nil {
 		return err
 	}
+	m.finishRefiling() // which may name the pool
 	for _, s := range m.sessions {
 		if s != nil {
 			for _, snap := range m.snapshots {

@@ -68,7 +68,7 @@ func renewLate(t *testing.T, rate float64, patient bool, d time.Duration, delay 
 			r.must(flying[0])
 			heard = flying[0].Number
 		}
-		if !look(now, r.m.ClockRates()) {
+		if !look(now, r.clockRates()) {
 			return
 		}
 	}
@@ -129,9 +129,16 @@ func TestALeapOfAClockIsNoRate(t *testing.T) {
 				clock += wire.MaxLease
 			}
 			r.must(&pb.RenewRequest{Session: id, Number: number, Heard: number - 1, ClockMs: uint64(clock.Milliseconds())})
-			if rates := r.m.ClockRates(); len(rates) > 0 && rates[0].Odd {
+			if rates := r.clockRates(); len(rates) > 0 && rates[0].Odd {
 				t.Fatalf("with a lease of %v, the rate after renewal %d is %v", lease, number, rates[0].Rate)
 			}
 		}
 	}
+}
+
+func (r *rig) clockRates() (rates []ClockRate) {
+	for from, more := 0, true; more; from += 7 {
+		rates, more = r.m.ClockRates(rates, from, 7)
+	}
+	return rates
 }

@@ -24,6 +24,7 @@ var sections = []struct {
 	{version.V6, (*Machine).appendListedLosses, (*Machine).readListedLosses},
 	{version.V7, (*Machine).appendGroupMoves, (*Machine).readGroupMoves},
 	{version.V7, (*Machine).appendLastPublishes, (*Machine).readLastPublishes},
+	{version.V7, (*Machine).appendRefiling, (*Machine).readRefiling},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

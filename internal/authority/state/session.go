@@ -165,9 +165,7 @@ func (m *Machine) indexSession(s *session) {
 	if m.mayWrite(s) {
 		m.writers[s.id] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.key(s.key)))}
 	}
-	for _, h := range s.holdings[1:] {
-		h.pool.file(h, m.fit(s))
-	}
+	m.fileHoldings(s)
 }
 
 // ShortestLease returns that of the open sessions, rounded down by less than half, or 0 if there are none.
@@ -181,8 +179,10 @@ func (ss *sessionTable) ShortestLease() time.Duration {
 }
 
 // fit says whether a pool may deal to the session.
-func (m *Machine) fit(s *session) bool {
-	return m.mayWrite(s) && !s.overdue && !s.called() && !s.log.full() && !s.unreachable()
+func (m *Machine) fit(s *session) bool { return s.fitButForKey() && m.keyIsValid(s.key) }
+
+func (s *session) fitButForKey() bool {
+	return !s.ended && !s.barred && !s.overdue && !s.called() && !s.log.full() && !s.unreachable()
 }
 
 // mayWrite turns false, for good, when the session ends or is barred, or its key is revoked.

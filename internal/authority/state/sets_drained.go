@@ -13,30 +13,21 @@ const mostSharedEnds = 1 << 23
 
 // noteDrained takes the slots' next owners.
 func (m *Machine) noteDrained(next []byte) {
-	var ends, lastAppends []uint64
+	var ends *streamEnds
 	for slot, set := range m.slotOwners() {
 		l := m.ledgers[set]
-		if !m.has(drainedEnds) || next[slot] == set || l.removed() || l.DrainedEnds != nil || !l.Drained && m.livingSets()*m.shardCount > mostSharedEnds {
+		if !m.has(drainedEnds) || m.shardCount == 0 || next[slot] == set || l.removed() || l.DrainedEnds != nil || !l.Drained && m.livingSets()*m.shardCount > mostSharedEnds {
 			continue
 		} else if ends == nil {
-			ends, lastAppends = m.streamEnds()
+			ends = m.beginEnds()
 		}
-		l.DrainedEnds, l.DrainedLastAppends = ends, lastAppends
+		l.DrainedEnds, l.DrainedLastAppends = ends.next, ends.lastAppends
 	}
 }
 
 func (l *ledger) forgetDrained() { l.DrainedEnds, l.DrainedLastAppends = nil, nil }
 
-// streamEnds returns each stream's next number, and the log index of its last append.
-func (m *Machine) streamEnds() (ends, lastAppends []uint64) {
-	for id := range wire.ShardID(m.shardCount) {
-		_, next := m.Bounds(id)
-		ends, lastAppends = append(ends, uint64(next)), append(lastAppends, m.LastAppend(id))
-	}
-	return ends, lastAppends
-}
-
-// DrainedEnds returns what streamEnds gave when a set was drained, or nil. It stays valid without the machine's lock.
-func (ts *setTable) DrainedEnds(set wire.SetID) (ends, lastAppends []uint64) {
-	return ts.ledgers[set].DrainedEnds, ts.ledgers[set].DrainedLastAppends
+// DrainedEnds returns the streamEnds of when a set was drained, or nil. They stay valid without the machine's lock.
+func (m *Machine) DrainedEnds(set wire.SetID) (ends, lastAppends []uint64) {
+	return m.completed(m.ledgers[set].DrainedEnds, m.ledgers[set].DrainedLastAppends)
 }

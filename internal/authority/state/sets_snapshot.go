@@ -11,7 +11,7 @@ import (
 )
 
 // setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
-func (ts *setTable) setsMessages(backup bool) []proto.Message {
+func (ts *setTable) setsMessages(backup bool) (_ []proto.Message, large bool) {
 	all := &pb.SetsRecord{Owners: slices.Clip(ts.owners), WindowBytes: ts.windowWeight, Released: proto.CloneOf(ts.released)}
 	if !backup {
 		all.Erasure, all.RestoredErasure, all.Recovery = ts.erasure, ts.restoredErasure, ts.recovery
@@ -21,11 +21,26 @@ func (ts *setTable) setsMessages(backup bool) []proto.Message {
 		if backup {
 			l = l.sealedAt(l.latest())
 		}
-		record := proto.CloneOf(l.SetRecord)
+		record := l.cloneRecord()
 		record.Verdicts, record.KeptVerdicts = uint64(len(l.verdicts)), uint64(len(l.kept))
 		all.Sets, messages = append(all.Sets, record), appendMessages(appendMessages(messages, l.kept), l.verdicts)
 	}
-	return messages
+	return messages, fillsABlock(all)
+}
+
+// cloneRecord shares the streams' ends, which are many, and may still be incomplete.
+func (l *ledger) cloneRecord() *pb.SetRecord {
+	ends, lastAppends := l.DrainedEnds, l.DrainedLastAppends
+	l.forgetDrained()
+	record := proto.CloneOf(l.SetRecord)
+	l.DrainedEnds, l.DrainedLastAppends, record.DrainedEnds, record.DrainedLastAppends = ends, lastAppends, ends, lastAppends
+	return record
+}
+
+// fillsABlock reports whether the record is sure to be the last item of its block.
+func fillsABlock(r *pb.SetsRecord) bool {
+	return slices.ContainsFunc(r.GetSets(), func(s *pb.SetRecord) bool { return len(s.GetDrainedEnds()) >= blockTarget }) ||
+		slices.ContainsFunc(r.GetRecovery().GetForks(), func(f *pb.SetsRecovery_Fork) bool { return len(f.GetEnds()) >= blockTarget })
 }
 
 // sealedAt returns the set as a cluster begins with it whose servers have its runs through a cut.

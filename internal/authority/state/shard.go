@@ -16,7 +16,8 @@ type streams struct {
 	trims    table[trim]
 	saves    table[lastSave]
 	cursors  cursorSlabs
-	lastTrim uint64 // snapshots leave it out: see LastTrim
+	copying  []*streamEnds // oldest first
+	lastTrim uint64        // snapshots leave it out: see LastTrim
 }
 
 // reserve lets goroutines append to different shards at once.
@@ -76,6 +77,9 @@ func (m *Machine) editShard(id wire.ShardID) *shard { return m.editShardIn(&m.st
 func (m *Machine) editShardIn(s *step, id wire.ShardID) *shard {
 	for _, snap := range m.snapshots {
 		snap.saveShard(s, id)
+	}
+	for _, ends := range m.copying {
+		ends.copyOne(&m.streams, id)
 	}
 	return m.shards.at(uint32(id))
 }

@@ -39,6 +39,8 @@ type Snapshot struct {
 	index    uint64
 	head     []byte
 	messages []proto.Message
+	detached int           // so many of the messages fill their blocks by themselves
+	copying  []*streamEnds // must be complete before the messages are written
 	extents  []extent
 	spare    []idRange
 
@@ -69,7 +71,11 @@ func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 		shards: m.shardCount, spare: m.spare,
 		slots: sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
-	s.messages = append(s.messages, m.setsMessages(backup)...)
+	ofSets, large := m.setsMessages(backup)
+	if s.copying = slices.Clone(m.copying); large {
+		s.detached = len(s.messages) + 1
+	}
+	s.messages = append(s.messages, ofSets...)
 	m.snapshots = append(m.snapshots, s)
 	return s
 }
@@ -81,11 +87,19 @@ func appendMessages[M proto.Message](dst []proto.Message, messages []M) []proto.
 	return dst
 }
 
-// Next returns the next bytes of the snapshot, in buf's memory if they fit, and whether they are the last.
+// NeedsMachine reports whether the next call of Next must be kept apart from Apply. Those that take long need not.
+func (s *Snapshot) NeedsMachine() bool { return len(s.copying) > 0 || s.detached == 0 }
+
+// Next returns the next bytes of the snapshot, if any, in buf's memory if they fit, and whether they are the last.
 func (s *Snapshot) Next(buf []byte) (chunk []byte, done bool) {
 	b := buf[:0]
 	if s.m == nil {
 		return b, true
+	} else if len(s.copying) > 0 {
+		if s.copying[0].copySome(&s.m.streams, endsInAStep) {
+			s.copying = s.copying[1:]
+		}
+		return b, false
 	}
 	if s.head != nil {
 		b = append(append(b, snapshotMagic...), s.format)
@@ -123,6 +137,7 @@ func (s *Snapshot) appendItem(b []byte) []byte {
 		b, s.head = append(b, s.head...), nil
 	case len(s.messages) > 0:
 		b, s.messages = appendBytes(b, wire.AppendMessage(nil, s.messages[0])), s.messages[1:]
+		s.detached = max(s.detached-1, 0)
 	case s.nextShard < s.shards:
 		b = s.appendChunk(b)
 	default:

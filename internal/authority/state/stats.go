@@ -44,13 +44,12 @@ type ClockRate struct {
 	Odd    bool    // near the drift bound or past it
 }
 
-// ClockRates returns the rate of every session that has been measured.
-func (ss *sessionTable) ClockRates() []ClockRate {
-	var rates []ClockRate
-	for _, s := range ss.sessions {
+// ClockRates appends the rates that have been measured among n sessions from an id on, and says whether more follow.
+func (ss *sessionTable) ClockRates(rates []ClockRate, from, n int) (_ []ClockRate, more bool) {
+	for _, s := range ss.sessions[min(from, len(ss.sessions)):min(from+n, len(ss.sessions))] {
 		if s != nil && !s.ended && s.rate.ppm != 0 {
 			rates = append(rates, ClockRate{s.worker, float64(s.rate.ppm) / million, s.odd})
 		}
 	}
-	return rates
+	return rates, from+n < len(ss.sessions)
 }

@@ -21,7 +21,7 @@ const (
 func (m *Machine) HasWork() bool { return m.hasWork }
 
 func (m *Machine) findWork() bool {
-	if m.sessionIsDue() || m.ended.Len() > 0 {
+	if m.sessionIsDue() || m.ended.Len() > 0 || m.refiling.next != 0 {
 		return true
 	}
 	for _, p := range m.pools {
@@ -32,10 +32,12 @@ func (m *Machine) findWork() bool {
 	return false
 }
 
-// work does one step. The schedule comes first, so that nothing is dealt to a worker that is overdue.
+// work does one step. The schedule comes first, so that nothing is dealt to a worker that is overdue,
+// and refiling does the same for a revoked key.
 // Sweeping comes next, so that there are enough free shards to deal whole shares.
 func (m *Machine) work() {
-	budget := m.runSchedule(stepBudget)
+	budget := m.refile(m.runSchedule(stepBudget))
+	m.reindex()
 	for budget > 0 && m.ended.Len() > 0 {
 		budget = m.sweep(m.ended.top(), budget) - sessionCost
 		m.reindex()

@@ -1,0 +1,43 @@
+# Commands that held up all appends
+
+## Problem
+
+Apply is one line that every append stands in. A few commands, and each scrape of the metrics, walked every session or every stream while they held it.
+The target is steps of under 5 ms. The figures are the longest step in `BenchmarkLongestStep`, of the state machine alone, in single runs on a shared machine.
+
+| ms | 40,000 workers and 2 million shards, before | After | 100,000 and 20 million, before | After |
+| --- | --- | --- | --- | --- |
+| `set drain` | 27 | 1.2 | 390 | 1.4 |
+| Revoking the key of all workers | 50 | 2.5 | 117 | 3.4 |
+| A new cap for their pool | 97 | 2.6 | 232 | 2.7 |
+| A scrape | | 0.1 | 10, in an earlier trial | 0.1 |
+
+The drain's figures before are already with slices of the right size. Growing them by `append` had taken 190 and 1,300 ms.
+
+## The ends of a drained set
+
+A set that loses slots records where all streams end, as of that entry.
+
+| Option | Verdict |
+| --- | --- |
+| Record them in steps of the log, each as of its own entry | Wrong. A stream goes on in another set meanwhile, and a recovery would then keep events that lie past the fork |
+| Steps of the log, and copy a stream before it changes | Right, but the half-made list would have to be in the snapshot, which is a new format |
+| **The same, at each server's own pace** | Chosen. The list is a function of the state at one index, so its making need not be replicated. A snapshot finishes it first. No format or rule changes |
+
+Each later snapshot had also cloned and coded the whole list in one step. It now shares the list, and codes it without the machine's lock.
+What is left is one allocation of 16 bytes a stream. It is quick when the memory is new to the process, and must be cleared when it is not.
+
+## A revoked key, and a new cap
+
+Both file every session again in its pools' heaps. Here the pace cannot be each server's own, since the heaps decide grants, and a server that loads a snapshot builds them anew.
+So a cursor is part of the state from version 7, and the sessions that it has not reached are filed by the earlier fact. No step of dealing runs until it is through.
+The fence does not wait for it: the entry that revokes the key clears every session's right to write, which is most of the 2.5 ms. A second change finishes the first at once.
+
+## A scrape
+
+The clocks' rates are read 2,048 sessions at a time. A pool counts its members by how many shards they keep, so the least and the most need no walk.
+
+## Not done
+
+Adopting 2 million streams still takes 200 ms, once in a pool's life. Its answer depends on every stream's name, phase, token and cursor, so steps would need a pool that is half made,
+and rules for each command that meets one. A bitmap of names that follow each other would spare the names, but reading the streams' records alone is 128 MB. Neither was built.
