@@ -115,6 +115,7 @@ The last column marks each entry whose design has been replaced since.
 | [steady-state](steady-state.md) | Letting runs expire whole, a read-back that rests, real processes, and the peers with a connection for each worker | |
 | [pacing-background-work](pacing-background-work.md) | How sorts, copies and merges give way to appends, on the cores and on the disk | |
 | [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | |
+| [long-steps](long-steps.md) | Draining a set, revoking a key and scraping the metrics without holding up the appends | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |
 | [full-disks](full-disks.md) | Getting out of a full disk | |

@@ -30,4 +30,4 @@ None.
 
 ## Test
 
-The expected failure `overload/revoking-a-key-holds-up-all-appends`.
+Revoking a key and changing a cap now go [in steps](../long-steps.md), which `steps_test.go` in `internal/authority/state` checks.
