@@ -78,6 +78,8 @@ type PoolInfo struct {
 	SkipsTrimmed bool
 	// CursorAge, for a pool with partitions, is the greatest ShardInfo.CursorAge among its blocks.
 	CursorAge time.Duration
+	// Backlog, for a pool that reads an inbox, is that of all its blocks.
+	Backlog Backlog
 	// Inbox is set for an inbox.
 	Inbox *InboxInfo
 }
@@ -128,7 +130,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
 			State: poolStates[p.State], OnProbation: int(p.OnProbation), Failing: int(p.Failing), Lag: millis(p.LagMs),
-			SkipsTrimmed: p.SkipsTrimmed, CursorAge: millis(p.CursorAgeMs), Inbox: inboxInfoOf(p),
+			SkipsTrimmed: p.SkipsTrimmed, CursorAge: millis(p.CursorAgeMs), Backlog: backlogOf(p.Backlog), Inbox: inboxInfoOf(p),
 		})
 		if g, info := s.GetGroup(), &pools[len(pools)-1]; g != nil {
 			info.Group = &Group{Name: info.Name, Prefix: g.Prefix, Shares: info.Shards, FromNow: g.FromNow,

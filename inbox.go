@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +27,21 @@ type Inbox struct {
 	Partitions int
 	// Producers is how many it remembers, by default 65,536. It can only grow.
 	Producers int
+}
+
+// Backlog is what a block or a pool has yet to handle of its inbox. It is known once any block has handled an event, to a key that
+// reaches the inbox. Otherwise it is the zero value.
+type Backlog struct {
+	Inbox  string
+	Events uint64
+	// Age is that of the oldest of them. It is up to an eighth too low, and at most the time since the server started.
+	Age time.Duration
+	// Trimmed counts the events that were trimmed before they were handled. Their block has stopped.
+	Trimmed uint64
+}
+
+func backlogOf(b *pb.Backlog) Backlog {
+	return Backlog{b.GetInbox(), b.GetEvents(), millis(b.GetAgeMs()), b.GetTrimmed()}
 }
 
 // InboxInfo describes an inbox.
@@ -307,9 +320,6 @@ func (h producerHost) Changed() {
 // The reader of block 0 compares the inbox with the pool this often, since either may change. One reader is enough to report that.
 const inboxCheckGap = 5 * time.Second
 
-// inboxCursorForm is a number, and then the checksum of the inbox's name, or "+" to pass over trimmed events, or "!" if it was refused.
-var inboxCursorForm = regexp.MustCompile(`^([0-9]{1,15})(|[+!]| [0-9a-f]+)$`)
-
 // ReadInbox follows the block's partition of an inbox from the block's latest cursor on, and appends the items that handle returns for each event.
 // The inbox must have as many partitions as the pool has blocks. It returns nil once Draining has ended, so a handler can return its result.
 // After an error it may be called again, and goes on where it stopped.
@@ -317,12 +327,12 @@ var inboxCursorForm = regexp.MustCompile(`^([0-9]{1,15})(|[+!]| [0-9a-f]+)$`)
 // Each event's items are stored exactly once. But a later holder handles the event again if they were not stored, so handle should have
 // no other effect. Its items must stay unchanged until the next page. The cursor is the number of the last event that was handled,
 // in decimal, and a checksum of the inbox's name. If later events were trimmed, the error is a *TrimmedError.
-func (b *Block) ReadInbox(inbox string, handle func(Event) ([]Item, error)) error {
+func (b *Block) ReadInbox(name string, handle func(Event) ([]Item, error)) error {
 	if b.readingInbox.Swap(true) {
 		return invalid(fmt.Errorf("%s is reading an inbox already, and has only one cursor", b.Name()))
 	}
 	defer b.readingInbox.Store(false)
-	r := inboxReader{block: b, client: b.lease.session.client, inbox: inbox, suffix: " " + checksum([]byte(inbox))}
+	r := inboxReader{block: b, client: b.lease.session.client, inbox: name, suffix: inbox.SuffixOf(name)}
 	err := r.read(b.Draining(), handle)
 	if cause := context.Cause(b.Draining()); cause != nil && errors.Is(err, cause) {
 		return nil
@@ -403,30 +413,29 @@ func (r *inboxReader) resume(ctx context.Context) error {
 		return invalid(fmt.Errorf("the cursor %q of %s %s: set it with `driftproof pool seek`", cursor, r.block.Name(), why))
 	}
 	const pastEnd = "has been past the end of its partition"
-	fields := inboxCursorForm.FindStringSubmatch(strings.TrimSpace(string(cursor)))
+	at, ok := inbox.ParseCursor(cursor)
 	switch {
-	case fields == nil:
+	case !ok:
 		return refuse("is not a number in an inbox")
-	case fields[2] == "!":
+	case at.Suffix == inbox.PastEnd:
 		return refuse(pastEnd)
-	case len(fields[2]) > 1 && fields[2] != r.suffix:
+	case at.Names() && at.Suffix != r.suffix:
 		return refuse("belongs to another inbox")
 	}
-	number, _ := strconv.ParseUint(fields[1], 10, 64) // its form was checked
 	kept, err := r.client.Describe(ctx, r.partition())
 	if err != nil {
 		return err
 	}
-	if r.last = Seq(number); r.last >= kept.Next { // the refusal must outlast the partition's growth
-		return errors.Join(refuse(pastEnd), r.save("!"))
-	} else if fields[2] == "+" {
+	if r.last = Seq(at.Handled); r.last >= kept.Next { // the refusal must outlast the partition's growth
+		return errors.Join(refuse(pastEnd), r.save(inbox.PastEnd))
+	} else if at.Suffix == inbox.SkipsTrimmed {
 		r.last = max(r.last, kept.First-1)
-	} else if fields[2] == "" && r.last > 0 {
+	} else if at.Suffix == "" && r.last > 0 {
 		if err := r.checkNoOtherInboxFits(ctx); err != nil {
 			return err
 		}
 	}
-	if r.sent = r.last; fields[2] != r.suffix {
+	if r.sent = r.last; at.Suffix != r.suffix {
 		return r.save(r.suffix)
 	}
 	return nil

@@ -231,11 +231,27 @@ groups:
           summary: "The consumer group {{ $labels.pool }} is more than five minutes behind."
           runbook: docs/operate/runbook.md#driftproofconsumersbehind
 
-      # The service cannot tell an idle partition from a stuck one. Raise the threshold for pools whose partitions may be idle for longer.
+      # Unless it is an inbox's, the service cannot tell an idle partition from a stuck one. Raise the threshold for pools whose partitions may be idle for longer.
       - alert: DriftproofBlockStuck
-        expr: max by (job, pool, block) (driftproof_block_cursor_age_seconds and on (job, instance, pool) driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1) > 900
+        expr: max by (job, pool, block) (driftproof_block_cursor_age_seconds and on (job, instance, pool) driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1 unless on (job, instance, pool) driftproof_block_backlog_events) > 900
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "Block {{ $labels.block }} of {{ $labels.pool }} has stored no cursor for more than 15 minutes."
           runbook: docs/operate/runbook.md#driftproofblockstuck
+
+      - alert: DriftproofBlockBehind
+        expr: max by (job, pool, inbox) (driftproof_block_backlog_seconds and on (job, instance) driftproof_leader == 1) > 300
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A block of {{ $labels.pool }} is more than 5 minutes behind {{ $labels.inbox }}."
+          runbook: docs/operate/runbook.md#driftproofblockbehind
+
+      - alert: DriftproofBlockPassed
+        expr: sum by (job, pool, inbox) (driftproof_block_trimmed_events and on (job, instance) driftproof_leader == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Events of {{ $labels.inbox }} were trimmed before {{ $labels.pool }} had handled them."
+          runbook: docs/operate/runbook.md#driftproofblockpassed

@@ -580,6 +580,34 @@ tests:
               summary: "Block 1 of scans has stored no cursor for more than 15 minutes."
               runbook: docs/operate/runbook.md#driftproofblockstuck
 
+  - name: BlockBehind and BlockPassed, beside a block that is only idle
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_leader{job="driftproof",instance="a"}', values: '1x60'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="a",pool="scans"}', values: '0x60'}
+      - {series: 'driftproof_block_cursor_age_seconds{job="driftproof",instance="a",pool="scans",block="0"}', values: '0+60x60'}
+      - {series: 'driftproof_block_backlog_events{job="driftproof",instance="a",pool="scans",inbox="in",block="0"}', values: '0x60'}
+      - {series: 'driftproof_block_backlog_seconds{job="driftproof",instance="a",pool="scans",inbox="in",block="1"}', values: '0+60x60'}
+      - {series: 'driftproof_block_trimmed_events{job="driftproof",instance="a",pool="scans",inbox="in",block="1"}', values: '_x30 7x30'}
+    alert_rule_test:
+      - {alertname: DriftproofBlockStuck, eval_time: 40m}
+      - {alertname: DriftproofBlockBehind, eval_time: 9m}
+      - alertname: DriftproofBlockBehind
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: driftproof, pool: scans, inbox: in, severity: ticket}
+            exp_annotations:
+              summary: "A block of scans is more than 5 minutes behind in."
+              runbook: docs/operate/runbook.md#driftproofblockbehind
+      - {alertname: DriftproofBlockPassed, eval_time: 29m}
+      - alertname: DriftproofBlockPassed
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: {job: driftproof, pool: scans, inbox: in, severity: page}
+            exp_annotations:
+              summary: "Events of in were trimmed before scans had handled them."
+              runbook: docs/operate/runbook.md#driftproofblockpassed
+
   - name: SlowDisk, on a storage node
     interval: 1m
     input_series:

@@ -88,6 +88,7 @@ func checkNewPool(name string, lookup error) error {
 type poolGrowCmd struct {
 	Name   string `arg:"" help:"The pool's name."`
 	Shards int    `required:"" placeholder:"N" help:"How many shards it has afterward."`
+	Force  bool   `help:"Grow a pool that reads an inbox, though its workers then stop."`
 }
 
 func (c poolGrowCmd) Run(a *app) error {
@@ -98,6 +99,10 @@ func (c poolGrowCmd) Run(a *app) error {
 		}
 		if c.Shards < info.Shards {
 			return fmt.Errorf("the pool %q has %d shards and cannot shrink by growing; --shards is the new total", c.Name, info.Shards)
+		}
+		if c.Shards > info.Shards && info.Backlog.Inbox != "" && !c.Force {
+			return fmt.Errorf("the pool %q reads the inbox %q, whose partitions cannot grow, so its workers would stop: "+
+				"make a new inbox and a new pool, or add --force if it is done with that inbox", c.Name, info.Backlog.Inbox)
 		}
 		if info.Shards = c.Shards; info.Partitions > 0 {
 			if info.Partitions = c.Shards / info.Block; c.Shards%info.Block != 0 {
@@ -154,27 +159,28 @@ func (c poolDeleteCmd) Run(a *app) error {
 }
 
 type poolView struct {
-	Name             string `json:"name"`
-	Shards           int    `json:"shards"`
-	Block            int    `json:"block"`
-	MaxPerWorker     int    `json:"max_per_worker"`
-	RebalanceDelayMs int64  `json:"rebalance_delay_ms"`
-	Workers          int    `json:"workers"`
-	Held             int    `json:"held"`
-	Recalling        int    `json:"recalling"`
-	LeastPerWorker   int    `json:"least_per_worker"`
-	MostPerWorker    int    `json:"most_per_worker"`
-	Grants           uint64 `json:"grants"`
-	Partitions       int    `json:"partitions"`
-	State            string `json:"state"`
-	OnProbation      int    `json:"on_probation"`
-	Failing          int    `json:"failing"`
-	ByCount          bool   `json:"by_count"`
+	Name             string      `json:"name"`
+	Shards           int         `json:"shards"`
+	Block            int         `json:"block"`
+	MaxPerWorker     int         `json:"max_per_worker"`
+	RebalanceDelayMs int64       `json:"rebalance_delay_ms"`
+	Workers          int         `json:"workers"`
+	Held             int         `json:"held"`
+	Recalling        int         `json:"recalling"`
+	LeastPerWorker   int         `json:"least_per_worker"`
+	MostPerWorker    int         `json:"most_per_worker"`
+	Grants           uint64      `json:"grants"`
+	Partitions       int         `json:"partitions"`
+	State            string      `json:"state"`
+	OnProbation      int         `json:"on_probation"`
+	Failing          int         `json:"failing"`
+	ByCount          bool        `json:"by_count"`
+	Backlog          backlogView `json:"backlog,omitzero"`
 }
 
 func viewPool(p driftproof.PoolInfo) poolView {
 	return poolView{p.Name, p.Shards, p.Block, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants,
-		p.Partitions, string(p.State), p.OnProbation, p.Failing, p.ByCount}
+		p.Partitions, string(p.State), p.OnProbation, p.Failing, p.ByCount, viewBacklog(p.Backlog)}
 }
 
 func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers, p.State} }
@@ -217,6 +223,7 @@ func (c poolDescribeCmd) Run(a *app) error {
 			{"workers", p.Workers}, {"held", p.Held}, {"recalling", p.Recalling},
 			{"per worker", fmt.Sprintf("%d to %d", p.LeastPerWorker, p.MostPerWorker)}, {"grants so far", p.Grants},
 			{"state", p.State}, {"on probation", p.OnProbation}, {"failing everywhere", p.Failing}, {"by count alone", p.ByCount},
+			{"inbox", orDash(p.Backlog.Inbox)}, {"backlog", viewBacklog(p.Backlog)},
 		})
 		workers.print(a)
 		return nil

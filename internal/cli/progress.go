@@ -117,10 +117,35 @@ type blockView struct {
 	CursorAgeMs  int64            `json:"cursor_age_ms"`
 	Cursor       string           `json:"cursor,omitempty"`
 	CursorBase64 []byte           `json:"cursor_base64,omitempty"`
+	Backlog      backlogView      `json:"backlog,omitzero"`
 }
 
 func (b blockView) cells() []any {
-	return []any{b.Block, orDash(b.Holder), orDash(b.Token), time.Duration(b.CursorAgeMs) * time.Millisecond, strconv.Quote(b.Cursor)}
+	return []any{b.Block, orDash(b.Holder), orDash(b.Token), time.Duration(b.CursorAgeMs) * time.Millisecond, strconv.Quote(b.Cursor), b.Backlog}
+}
+
+type backlogView struct {
+	Inbox   string `json:"inbox"`
+	Events  uint64 `json:"events"`
+	AgeMs   int64  `json:"age_ms"`
+	Trimmed uint64 `json:"trimmed"`
+}
+
+func viewBacklog(b driftproof.Backlog) backlogView {
+	return backlogView{b.Inbox, b.Events, b.Age.Milliseconds(), b.Trimmed}
+}
+
+func (b backlogView) String() string {
+	text := counted(b.Events, "event")
+	if b.Inbox == "" {
+		return "-"
+	} else if b.Events > 0 {
+		text += fmt.Sprint(", for ", (time.Duration(b.AgeMs) * time.Millisecond).Round(time.Second))
+	}
+	if b.Trimmed > 0 {
+		text += fmt.Sprintf("; stopped by %d more that were trimmed unread", b.Trimmed)
+	}
+	return text
 }
 
 type poolBlocksCmd struct {
@@ -129,7 +154,7 @@ type poolBlocksCmd struct {
 }
 
 func (poolBlocksCmd) Help() string {
-	return `A cursor that is old means that the block's partition is idle, or that its worker is stuck.
+	return `A cursor that is old means that the block's partition is idle, or that its worker is stuck. For a pool that reads an inbox, the backlog says which.
 
 Example:
 
@@ -147,8 +172,8 @@ func (c poolBlocksCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		return list(a.out, c.format, "BLOCK HOLDER TOKEN AGE CURSOR", blocks, func(s driftproof.ShardInfo) blockView {
-			return blockView{s.Shard, s.Worker, s.Token, s.CursorAge.Milliseconds(), string(s.Cursor), binaryOnly(s.Cursor)}
+		return list(a.out, c.format, "BLOCK HOLDER TOKEN AGE CURSOR BACKLOG", blocks, func(s driftproof.ShardInfo) blockView {
+			return blockView{s.Shard, s.Worker, s.Token, s.CursorAge.Milliseconds(), string(s.Cursor), binaryOnly(s.Cursor), viewBacklog(s.Backlog)}
 		})
 	})
 }

@@ -71,10 +71,15 @@ type ruleName struct {
 	Prefix bool   `help:"The name is a prefix: 'scans' matches 'scans/1', and only 'scans*' also 'scans-hr/1'. The empty one matches every stream."`
 }
 
+func (n ruleName) is(r driftproof.Retention) bool {
+	return r.IsPrefix == n.Prefix && (r.Name == n.Name || n.Prefix && prefix.Parse(r.Name).Stem == prefix.Parse(n.Name).Stem)
+}
+
 type retentionSetCmd struct {
 	ruleName
 	MaxAge   age      `placeholder:"AGE" help:"Delete events older than this, such as 36h or 7d."`
 	MaxBytes byteSize `placeholder:"SIZE" help:"Delete the oldest events past this size, such as 10GiB."`
+	Force    bool     `help:"Set an age limit though a consumer group or an inbox's pool is further behind than that."`
 }
 
 func (c retentionSetCmd) Run(a *app) error {
@@ -82,8 +87,55 @@ func (c retentionSetCmd) Run(a *app) error {
 		return &exitError{exitUsage, errors.New("give --max-age, --max-bytes or both")}
 	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		return client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes)})
+		admin := client.Admin()
+		pools, err := admin.Pools(ctx)
+		if err != nil {
+			return err
+		}
+		rules, err := admin.Retention(ctx)
+		if err != nil {
+			return err
+		}
+		eases := slices.ContainsFunc(rules, func(r driftproof.Retention) bool {
+			return c.is(r) && 0 < r.MaxAge && r.MaxAge <= time.Duration(c.MaxAge)
+		})
+		readers := c.readersAmong(pools)
+		for _, r := range readers {
+			if c.MaxAge > 0 && r.behind > time.Duration(c.MaxAge) && !eases && !c.Force {
+				return fmt.Errorf("%s is %v behind, so this rule could delete events that it has not read: let it catch up, or add --force", r.name, r.behind.Round(time.Second))
+			}
+		}
+		if err := admin.PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes)}); err != nil {
+			return err
+		}
+		for _, r := range readers {
+			notef("%s reads these streams, and stops if it falls behind the limit", r.name)
+		}
+		return nil
 	})
+}
+
+// reader is a consumer group, or a pool that reads an inbox.
+type reader struct {
+	name   string
+	behind time.Duration
+}
+
+// readersAmong returns those that the rule could stop.
+func (n ruleName) readersAmong(pools []driftproof.PoolInfo) (readers []reader) {
+	matches := func(streams string) bool {
+		return n.Prefix && prefix.Parse(n.Name).Overlaps(prefix.Parse(streams)) || prefix.Covers(prefix.Parse(streams), n.Name)
+	}
+	for _, p := range pools {
+		switch {
+		case p.State == driftproof.PoolRetired:
+		case p.Group != nil && !p.SkipsTrimmed && matches(p.Group.Prefix):
+			readers = append(readers, reader{fmt.Sprintf("the group %q", p.Name), p.Lag})
+		case p.Backlog.Inbox != "" && matches(p.Backlog.Inbox+"/"):
+			readers = append(readers, reader{fmt.Sprintf("the pool %q", p.Name), p.Backlog.Age})
+		}
+	}
+	return readers
 }
 
 type retentionRemoveCmd struct{ ruleName }
@@ -99,9 +151,7 @@ func (c retentionRemoveCmd) Run(a *app) error {
 			return err
 		}
 		// A slip here would leave in force a rule that goes on deleting.
-		if !slices.ContainsFunc(rules, func(r driftproof.Retention) bool {
-			return r.IsPrefix == c.Prefix && (r.Name == c.Name || c.Prefix && prefix.Parse(r.Name).Stem == prefix.Parse(c.Name).Stem)
-		}) {
+		if !slices.ContainsFunc(rules, c.is) {
 			return fmt.Errorf("there is no such rule for %q; `driftproof retention list` shows the rules, and which need --prefix", c.Name)
 		}
 		return nil

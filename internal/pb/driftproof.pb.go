@@ -362,7 +362,7 @@ func (x SkipRequest_Trimmed) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SkipRequest_Trimmed.Descriptor instead.
 func (SkipRequest_Trimmed) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type ChangeSetsRequest_Action int32
@@ -437,7 +437,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68, 0}
 }
 
 type MemberRequest_Action int32
@@ -498,7 +498,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70, 0}
 }
 
 type Error struct {
@@ -2326,7 +2326,9 @@ type ShardInfo struct {
 	// For a share of a consumer group: the age, in service time, of its saved position.
 	LagMs *uint64 `protobuf:"varint,30,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// For a block: the service time since its cursor was last stored, or else since it was created.
-	CursorAgeMs   *uint64 `protobuf:"varint,31,opt,name=cursor_age_ms,json=cursorAgeMs,proto3,oneof" json:"cursor_age_ms,omitempty"`
+	CursorAgeMs *uint64 `protobuf:"varint,31,opt,name=cursor_age_ms,json=cursorAgeMs,proto3,oneof" json:"cursor_age_ms,omitempty"`
+	// In a list of shards, for a block of a pool that reads an inbox.
+	Backlog       *Backlog `protobuf:"bytes,32,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2452,6 +2454,85 @@ func (x *ShardInfo) GetCursorAgeMs() uint64 {
 	return 0
 }
 
+func (x *ShardInfo) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+// Backlog is what a block or a pool has yet to handle of its inbox. It is given once any block has handled an event, to a key that
+// reaches the inbox.
+type Backlog struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Inbox  string                 `protobuf:"bytes,1,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	Events uint64                 `protobuf:"varint,2,opt,name=events,proto3" json:"events,omitempty"`
+	// The age of the oldest of them, in service time. It is up to an eighth too low, and at most the time since the server started.
+	AgeMs uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Events that were trimmed before they were handled. Their block has stopped.
+	Trimmed       uint64 `protobuf:"varint,4,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Backlog) GetInbox() string {
+	if x != nil {
+		return x.Inbox
+	}
+	return ""
+}
+
+func (x *Backlog) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *Backlog) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Backlog) GetTrimmed() uint64 {
+	if x != nil {
+		return x.Trimmed
+	}
+	return 0
+}
+
 type ListShardsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -2464,7 +2545,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2557,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2570,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListShardsRequest) GetPrefix() string {
@@ -2525,7 +2606,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2618,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2631,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardInfo {
@@ -2593,7 +2674,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2686,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2699,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PublishRequest) GetInbox() string {
@@ -2697,7 +2778,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2790,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2803,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PublishResponse) GetProducer() string {
@@ -2768,7 +2849,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2861,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2874,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 type StampResponse struct {
@@ -2806,7 +2887,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2899,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2912,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StampResponse) GetStamp() uint64 {
@@ -2872,7 +2953,7 @@ type PoolSpec struct {
 
 func (x *PoolSpec) Reset() {
 	*x = PoolSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2965,7 @@ func (x *PoolSpec) String() string {
 func (*PoolSpec) ProtoMessage() {}
 
 func (x *PoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2978,7 @@ func (x *PoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSpec.ProtoReflect.Descriptor instead.
 func (*PoolSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PoolSpec) GetName() string {
@@ -2987,7 +3068,7 @@ type InboxSpec struct {
 
 func (x *InboxSpec) Reset() {
 	*x = InboxSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3080,7 @@ func (x *InboxSpec) String() string {
 func (*InboxSpec) ProtoMessage() {}
 
 func (x *InboxSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3093,7 @@ func (x *InboxSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxSpec.ProtoReflect.Descriptor instead.
 func (*InboxSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InboxSpec) GetProducers() uint32 {
@@ -3035,7 +3116,7 @@ type GroupSpec struct {
 
 func (x *GroupSpec) Reset() {
 	*x = GroupSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3128,7 @@ func (x *GroupSpec) String() string {
 func (*GroupSpec) ProtoMessage() {}
 
 func (x *GroupSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3141,7 @@ func (x *GroupSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSpec.ProtoReflect.Descriptor instead.
 func (*GroupSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GroupSpec) GetPrefix() string {
@@ -3090,7 +3171,7 @@ type SetPoolStateRequest struct {
 
 func (x *SetPoolStateRequest) Reset() {
 	*x = SetPoolStateRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3183,7 @@ func (x *SetPoolStateRequest) String() string {
 func (*SetPoolStateRequest) ProtoMessage() {}
 
 func (x *SetPoolStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3196,7 @@ func (x *SetPoolStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPoolStateRequest.ProtoReflect.Descriptor instead.
 func (*SetPoolStateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetPoolStateRequest) GetName() string {
@@ -3150,7 +3231,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3243,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3256,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeletePoolRequest) GetName() string {
@@ -3203,7 +3284,7 @@ type ShrinkPoolRequest struct {
 
 func (x *ShrinkPoolRequest) Reset() {
 	*x = ShrinkPoolRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3296,7 @@ func (x *ShrinkPoolRequest) String() string {
 func (*ShrinkPoolRequest) ProtoMessage() {}
 
 func (x *ShrinkPoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3309,7 @@ func (x *ShrinkPoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShrinkPoolRequest.ProtoReflect.Descriptor instead.
 func (*ShrinkPoolRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShrinkPoolRequest) GetName() string {
@@ -3255,7 +3336,7 @@ type ResizeGroupRequest struct {
 
 func (x *ResizeGroupRequest) Reset() {
 	*x = ResizeGroupRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3348,7 @@ func (x *ResizeGroupRequest) String() string {
 func (*ResizeGroupRequest) ProtoMessage() {}
 
 func (x *ResizeGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3361,7 @@ func (x *ResizeGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeGroupRequest.ProtoReflect.Descriptor instead.
 func (*ResizeGroupRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ResizeGroupRequest) GetName() string {
@@ -3314,7 +3395,7 @@ type SeekRequest struct {
 
 func (x *SeekRequest) Reset() {
 	*x = SeekRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3407,7 @@ func (x *SeekRequest) String() string {
 func (*SeekRequest) ProtoMessage() {}
 
 func (x *SeekRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3420,7 @@ func (x *SeekRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekRequest.ProtoReflect.Descriptor instead.
 func (*SeekRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SeekRequest) GetName() string {
@@ -3439,7 +3520,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3532,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3545,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SkipRequest) GetGroup() string {
@@ -3528,7 +3609,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3621,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3634,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -3583,7 +3664,7 @@ type PoolWorker struct {
 
 func (x *PoolWorker) Reset() {
 	*x = PoolWorker{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3676,7 @@ func (x *PoolWorker) String() string {
 func (*PoolWorker) ProtoMessage() {}
 
 func (x *PoolWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3689,7 @@ func (x *PoolWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolWorker.ProtoReflect.Descriptor instead.
 func (*PoolWorker) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PoolWorker) GetWorker() string {
@@ -3659,13 +3740,15 @@ type PoolInfo struct {
 	// For an inbox: the producers that it remembers, and those among them whose ids it has not issued.
 	Producers      uint32 `protobuf:"varint,42,opt,name=producers,proto3" json:"producers,omitempty"`
 	NamedProducers uint32 `protobuf:"varint,43,opt,name=named_producers,json=namedProducers,proto3" json:"named_producers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a pool that reads an inbox.
+	Backlog       *Backlog `protobuf:"bytes,44,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3760,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3773,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -3812,6 +3895,13 @@ func (x *PoolInfo) GetNamedProducers() uint32 {
 	return 0
 }
 
+func (x *PoolInfo) GetBacklog() *Backlog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
 type ListPoolsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pools         []*PoolInfo            `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
@@ -3821,7 +3911,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3923,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3936,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -3871,7 +3961,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3973,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +3986,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -3959,7 +4049,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4061,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4074,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -4065,7 +4155,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4167,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4180,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -4155,7 +4245,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4257,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4270,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -4278,7 +4368,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4380,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4393,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -4343,7 +4433,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4445,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4458,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -4438,7 +4528,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4540,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4553,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -4494,7 +4584,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4596,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4609,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -4561,7 +4651,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4663,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4676,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -4632,7 +4722,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4734,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4747,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 type ListRetentionResponse struct {
@@ -4669,7 +4759,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4771,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4784,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -4725,7 +4815,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4827,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4840,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Key) GetId() uint64 {
@@ -4814,7 +4904,7 @@ type KeyLimits struct {
 
 func (x *KeyLimits) Reset() {
 	*x = KeyLimits{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4916,7 @@ func (x *KeyLimits) String() string {
 func (*KeyLimits) ProtoMessage() {}
 
 func (x *KeyLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +4929,7 @@ func (x *KeyLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLimits.ProtoReflect.Descriptor instead.
 func (*KeyLimits) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeyLimits) GetBytesPerSecond() uint64 {
@@ -4867,7 +4957,7 @@ type LimitKeyRequest struct {
 
 func (x *LimitKeyRequest) Reset() {
 	*x = LimitKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4969,7 @@ func (x *LimitKeyRequest) String() string {
 func (*LimitKeyRequest) ProtoMessage() {}
 
 func (x *LimitKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4982,7 @@ func (x *LimitKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitKeyRequest.ProtoReflect.Descriptor instead.
 func (*LimitKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LimitKeyRequest) GetId() uint64 {
@@ -4918,7 +5008,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5020,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5033,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -4964,7 +5054,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5066,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5079,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -5015,7 +5105,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5117,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5130,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -5061,7 +5151,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5073,7 +5163,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5086,7 +5176,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -5121,7 +5211,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5133,7 +5223,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5146,7 +5236,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -5234,7 +5324,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5336,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5349,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -5375,7 +5465,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5477,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5490,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 type ListSetsResponse struct {
@@ -5412,7 +5502,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5514,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5437,7 +5527,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -5469,7 +5559,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +5571,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5494,7 +5584,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -5565,7 +5655,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5667,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5680,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Member) GetId() uint64 {
@@ -5636,7 +5726,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5738,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5751,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -5717,7 +5807,7 @@ type VouchOptions struct {
 
 func (x *VouchOptions) Reset() {
 	*x = VouchOptions{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5729,7 +5819,7 @@ func (x *VouchOptions) String() string {
 func (*VouchOptions) ProtoMessage() {}
 
 func (x *VouchOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5742,7 +5832,7 @@ func (x *VouchOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchOptions.ProtoReflect.Descriptor instead.
 func (*VouchOptions) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *VouchOptions) GetKeepKeys() []uint64 {
@@ -5791,7 +5881,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5803,7 +5893,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5816,7 +5906,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusRequest) GetDoorsOnly() bool {
@@ -5834,7 +5924,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5846,7 +5936,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5859,7 +5949,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -5884,7 +5974,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5896,7 +5986,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5909,7 +5999,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -5992,7 +6082,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6004,7 +6094,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6017,7 +6107,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -6143,7 +6233,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6245,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6258,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -6323,7 +6413,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6335,7 +6425,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,7 +6438,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Revocations) GetRevoked() []string {
@@ -6379,7 +6469,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6391,7 +6481,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6404,7 +6494,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -6438,7 +6528,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6450,7 +6540,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6463,7 +6553,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -6482,7 +6572,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6494,7 +6584,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6507,7 +6597,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{79}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{80}
 }
 
 type GetErasureRequest struct {
@@ -6518,7 +6608,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6530,7 +6620,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6543,7 +6633,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{80}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{81}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -6561,7 +6651,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6573,7 +6663,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6586,7 +6676,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{81}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -6620,7 +6710,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6632,7 +6722,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6645,7 +6735,7 @@ func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest_Event.ProtoReflect.Descriptor instead.
 func (*SkipRequest_Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *SkipRequest_Event) GetShard() string {
@@ -6675,7 +6765,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6687,7 +6777,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6700,7 +6790,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -6742,7 +6832,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[84]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6754,7 +6844,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[84]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6767,7 +6857,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -6940,7 +7030,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vknown_token\x18\x03 \x01(\x04R\n" +
 	"knownToken\x12\x1d\n" +
 	"\n" +
-	"known_held\x18\x04 \x01(\bR\tknownHeld\"\xf4\x02\n" +
+	"known_held\x18\x04 \x01(\bR\tknownHeld\"\xa6\x03\n" +
 	"\tShardInfo\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x12\n" +
@@ -6955,9 +7045,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	" \x01(\tR\x04pool\x12\"\n" +
 	"\rexpires_in_ms\x18\v \x01(\rR\vexpiresInMs\x12\x1a\n" +
 	"\x06lag_ms\x18\x1e \x01(\x04H\x00R\x05lagMs\x88\x01\x01\x12'\n" +
-	"\rcursor_age_ms\x18\x1f \x01(\x04H\x01R\vcursorAgeMs\x88\x01\x01B\t\n" +
+	"\rcursor_age_ms\x18\x1f \x01(\x04H\x01R\vcursorAgeMs\x88\x01\x01\x120\n" +
+	"\abacklog\x18  \x01(\v2\x16.driftproof.v1.BacklogR\abacklogB\t\n" +
 	"\a_lag_msB\x10\n" +
-	"\x0e_cursor_age_ms\"U\n" +
+	"\x0e_cursor_age_ms\"h\n" +
+	"\aBacklog\x12\x14\n" +
+	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x16\n" +
+	"\x06events\x18\x02 \x01(\x04R\x06events\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12\x18\n" +
+	"\atrimmed\x18\x04 \x01(\x04R\atrimmed\"U\n" +
 	"\x11ListShardsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x14\n" +
@@ -7045,7 +7141,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"PoolWorker\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\"\xdd\x04\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\"\x8f\x05\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -7064,7 +7160,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rcursor_age_ms\x18\x1e \x01(\x04R\vcursorAgeMs\x12#\n" +
 	"\rskips_trimmed\x18\x1f \x01(\bR\fskipsTrimmed\x12\x1c\n" +
 	"\tproducers\x18* \x01(\rR\tproducers\x12'\n" +
-	"\x0fnamed_producers\x18+ \x01(\rR\x0enamedProducers\"B\n" +
+	"\x0fnamed_producers\x18+ \x01(\rR\x0enamedProducers\x120\n" +
+	"\abacklog\x18, \x01(\v2\x16.driftproof.v1.BacklogR\abacklog\"B\n" +
 	"\x11ListPoolsResponse\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"\x90\x01\n" +
 	"\x05Event\x12\x10\n" +
@@ -7414,7 +7511,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -7449,209 +7546,212 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*RevokeRequest)(nil),             // 30: driftproof.v1.RevokeRequest
 	(*DescribeRequest)(nil),           // 31: driftproof.v1.DescribeRequest
 	(*ShardInfo)(nil),                 // 32: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),         // 33: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 34: driftproof.v1.ListShardsResponse
-	(*PublishRequest)(nil),            // 35: driftproof.v1.PublishRequest
-	(*PublishResponse)(nil),           // 36: driftproof.v1.PublishResponse
-	(*StampRequest)(nil),              // 37: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 38: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 39: driftproof.v1.PoolSpec
-	(*InboxSpec)(nil),                 // 40: driftproof.v1.InboxSpec
-	(*GroupSpec)(nil),                 // 41: driftproof.v1.GroupSpec
-	(*SetPoolStateRequest)(nil),       // 42: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),         // 43: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),         // 44: driftproof.v1.ShrinkPoolRequest
-	(*ResizeGroupRequest)(nil),        // 45: driftproof.v1.ResizeGroupRequest
-	(*SeekRequest)(nil),               // 46: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),               // 47: driftproof.v1.SkipRequest
-	(*ListPoolsRequest)(nil),          // 48: driftproof.v1.ListPoolsRequest
-	(*PoolWorker)(nil),                // 49: driftproof.v1.PoolWorker
-	(*PoolInfo)(nil),                  // 50: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 51: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 52: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 53: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 54: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 55: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 56: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 57: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 58: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 59: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 60: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 61: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 62: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 63: driftproof.v1.Key
-	(*KeyLimits)(nil),                 // 64: driftproof.v1.KeyLimits
-	(*LimitKeyRequest)(nil),           // 65: driftproof.v1.LimitKeyRequest
-	(*RevokeKeyRequest)(nil),          // 66: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 67: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 68: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 69: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 70: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 71: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 72: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 73: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 74: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 75: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 76: driftproof.v1.MemberRequest
-	(*VouchOptions)(nil),              // 77: driftproof.v1.VouchOptions
-	(*StatusRequest)(nil),             // 78: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 79: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 80: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 81: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 82: driftproof.v1.ClusterStatus
-	(*Revocations)(nil),               // 83: driftproof.v1.Revocations
-	(*NodeProgram)(nil),               // 84: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 85: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 86: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 87: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 88: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 89: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 90: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 91: driftproof.v1.ActivityResponse.OddClock
-	nil,                               // 92: driftproof.v1.ClusterStatus.DoorZonesEntry
+	(*Backlog)(nil),                   // 33: driftproof.v1.Backlog
+	(*ListShardsRequest)(nil),         // 34: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 35: driftproof.v1.ListShardsResponse
+	(*PublishRequest)(nil),            // 36: driftproof.v1.PublishRequest
+	(*PublishResponse)(nil),           // 37: driftproof.v1.PublishResponse
+	(*StampRequest)(nil),              // 38: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 39: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 40: driftproof.v1.PoolSpec
+	(*InboxSpec)(nil),                 // 41: driftproof.v1.InboxSpec
+	(*GroupSpec)(nil),                 // 42: driftproof.v1.GroupSpec
+	(*SetPoolStateRequest)(nil),       // 43: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),         // 44: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),         // 45: driftproof.v1.ShrinkPoolRequest
+	(*ResizeGroupRequest)(nil),        // 46: driftproof.v1.ResizeGroupRequest
+	(*SeekRequest)(nil),               // 47: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),               // 48: driftproof.v1.SkipRequest
+	(*ListPoolsRequest)(nil),          // 49: driftproof.v1.ListPoolsRequest
+	(*PoolWorker)(nil),                // 50: driftproof.v1.PoolWorker
+	(*PoolInfo)(nil),                  // 51: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 52: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 53: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 54: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 55: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 56: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 57: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 58: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 59: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 60: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 61: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 62: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 63: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 64: driftproof.v1.Key
+	(*KeyLimits)(nil),                 // 65: driftproof.v1.KeyLimits
+	(*LimitKeyRequest)(nil),           // 66: driftproof.v1.LimitKeyRequest
+	(*RevokeKeyRequest)(nil),          // 67: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 68: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 69: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 70: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 71: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 72: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 73: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 74: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 75: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 76: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 77: driftproof.v1.MemberRequest
+	(*VouchOptions)(nil),              // 78: driftproof.v1.VouchOptions
+	(*StatusRequest)(nil),             // 79: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 80: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 81: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 82: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 83: driftproof.v1.ClusterStatus
+	(*Revocations)(nil),               // 84: driftproof.v1.Revocations
+	(*NodeProgram)(nil),               // 85: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 86: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 87: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 88: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 89: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 90: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 91: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 92: driftproof.v1.ActivityResponse.OddClock
+	nil,                               // 93: driftproof.v1.ClusterStatus.DoorZonesEntry
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
-	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
-	9,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
-	9,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
-	9,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
-	9,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
-	14, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
-	9,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
-	9,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
-	3,  // 8: driftproof.v1.Change.kind:type_name -> driftproof.v1.Change.Kind
-	7,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
-	9,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
-	18, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
-	9,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
-	21, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
-	21, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
-	9,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
-	23, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
-	26, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
-	7,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
-	14, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	28, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	32, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	41, // 22: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
-	40, // 23: driftproof.v1.PoolSpec.inbox:type_name -> driftproof.v1.InboxSpec
-	1,  // 24: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
-	8,  // 25: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
-	8,  // 26: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	89, // 27: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
-	4,  // 28: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
-	39, // 29: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	1,  // 30: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
-	49, // 31: driftproof.v1.PoolInfo.busiest:type_name -> driftproof.v1.PoolWorker
-	50, // 32: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	52, // 33: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	52, // 34: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	56, // 35: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	58, // 36: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	58, // 37: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
-	60, // 38: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	2,  // 39: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	64, // 40: driftproof.v1.Key.limits:type_name -> driftproof.v1.KeyLimits
-	64, // 41: driftproof.v1.LimitKeyRequest.limits:type_name -> driftproof.v1.KeyLimits
-	63, // 42: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	69, // 43: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	70, // 44: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	58, // 45: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	71, // 46: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	5,  // 47: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	69, // 48: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	6,  // 49: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	75, // 50: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	77, // 51: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	90, // 52: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	90, // 53: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
-	91, // 54: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	50, // 55: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	75, // 56: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	81, // 57: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	71, // 58: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	84, // 59: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	92, // 60: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	83, // 61: driftproof.v1.ClusterStatus.revocations:type_name -> driftproof.v1.Revocations
-	10, // 62: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 63: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 64: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 65: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 66: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 67: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 68: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 69: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 70: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 71: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 72: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	35, // 73: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
-	53, // 74: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	53, // 75: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	55, // 76: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 77: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 78: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	48, // 79: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	78, // 80: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	79, // 81: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	37, // 82: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	39, // 83: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	42, // 84: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	43, // 85: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	44, // 86: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	45, // 87: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
-	46, // 88: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	47, // 89: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 90: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	59, // 91: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	60, // 92: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	61, // 93: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	86, // 94: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	87, // 95: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	72, // 96: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	74, // 97: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	85, // 98: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 99: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 100: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 101: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 102: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 103: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 104: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 105: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 106: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 107: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 108: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 109: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	36, // 110: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
-	54, // 111: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	54, // 112: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	57, // 113: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 114: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 115: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	51, // 116: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	82, // 117: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	80, // 118: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	38, // 119: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	51, // 120: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	51, // 121: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 122: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 123: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 124: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
-	8,  // 125: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 126: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 127: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 128: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 129: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	62, // 130: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	88, // 131: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	88, // 132: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	73, // 133: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	71, // 134: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 135: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	99, // [99:136] is the sub-list for method output_type
-	62, // [62:99] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	0,   // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
+	9,   // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
+	9,   // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
+	9,   // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
+	9,   // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
+	14,  // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
+	9,   // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
+	9,   // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
+	3,   // 8: driftproof.v1.Change.kind:type_name -> driftproof.v1.Change.Kind
+	7,   // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
+	9,   // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
+	18,  // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
+	9,   // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
+	21,  // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
+	21,  // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
+	9,   // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
+	23,  // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
+	26,  // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
+	7,   // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
+	14,  // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	28,  // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	33,  // 21: driftproof.v1.ShardInfo.backlog:type_name -> driftproof.v1.Backlog
+	32,  // 22: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	42,  // 23: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
+	41,  // 24: driftproof.v1.PoolSpec.inbox:type_name -> driftproof.v1.InboxSpec
+	1,   // 25: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
+	8,   // 26: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
+	8,   // 27: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
+	90,  // 28: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	4,   // 29: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
+	40,  // 30: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	1,   // 31: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
+	50,  // 32: driftproof.v1.PoolInfo.busiest:type_name -> driftproof.v1.PoolWorker
+	33,  // 33: driftproof.v1.PoolInfo.backlog:type_name -> driftproof.v1.Backlog
+	51,  // 34: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	53,  // 35: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	53,  // 36: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	57,  // 37: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	59,  // 38: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	59,  // 39: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
+	61,  // 40: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	2,   // 41: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	65,  // 42: driftproof.v1.Key.limits:type_name -> driftproof.v1.KeyLimits
+	65,  // 43: driftproof.v1.LimitKeyRequest.limits:type_name -> driftproof.v1.KeyLimits
+	64,  // 44: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	70,  // 45: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	71,  // 46: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	59,  // 47: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	72,  // 48: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	5,   // 49: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	70,  // 50: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	6,   // 51: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	76,  // 52: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	78,  // 53: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	91,  // 54: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	91,  // 55: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
+	92,  // 56: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	51,  // 57: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	76,  // 58: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	82,  // 59: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	72,  // 60: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	85,  // 61: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	93,  // 62: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	84,  // 63: driftproof.v1.ClusterStatus.revocations:type_name -> driftproof.v1.Revocations
+	10,  // 64: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11,  // 65: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12,  // 66: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13,  // 67: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15,  // 68: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16,  // 69: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17,  // 70: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20,  // 71: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24,  // 72: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24,  // 73: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27,  // 74: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	36,  // 75: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
+	54,  // 76: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	54,  // 77: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	56,  // 78: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31,  // 79: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	34,  // 80: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	49,  // 81: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	79,  // 82: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	80,  // 83: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	38,  // 84: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	40,  // 85: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	43,  // 86: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	44,  // 87: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	45,  // 88: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	46,  // 89: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	47,  // 90: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	48,  // 91: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30,  // 92: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	60,  // 93: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	61,  // 94: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	62,  // 95: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	87,  // 96: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	88,  // 97: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	73,  // 98: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	75,  // 99: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	86,  // 100: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19,  // 101: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19,  // 102: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,   // 103: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19,  // 104: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19,  // 105: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19,  // 106: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19,  // 107: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22,  // 108: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25,  // 109: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25,  // 110: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29,  // 111: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	37,  // 112: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
+	55,  // 113: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	55,  // 114: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	58,  // 115: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32,  // 116: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	35,  // 117: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	52,  // 118: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	83,  // 119: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	81,  // 120: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	39,  // 121: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	52,  // 122: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	52,  // 123: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,   // 124: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,   // 125: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,   // 126: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,   // 127: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,   // 128: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,   // 129: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32,  // 130: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,   // 131: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	63,  // 132: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	89,  // 133: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	89,  // 134: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	74,  // 135: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	72,  // 136: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,   // 137: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	101, // [101:138] is the sub-list for method output_type
+	64,  // [64:101] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -7664,28 +7764,28 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[29].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[39].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[30].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[40].OneofWrappers = []any{
 		(*SeekRequest_Start)(nil),
 		(*SeekRequest_SinceUnixMs)(nil),
 		(*SeekRequest_Now)(nil),
 		(*SeekRequest_Cursor)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[40].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[41].OneofWrappers = []any{
 		(*SkipRequest_Event_)(nil),
 		(*SkipRequest_Trimmed_)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[45].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[57].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[67].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[70].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[46].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[58].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[68].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,13 +99,19 @@ func ShareLags(view Viewer, name string) (lags []uint64, err error) {
 	return lags, err
 }
 
-// AddLag fills in the lag of the consumer groups among some pools. If ctx has a turn, other readers may go between them.
-func AddLag(ctx context.Context, view Viewer, pools []*pb.PoolInfo) error {
+// AddLag fills in how far some pools are behind, if they are consumer groups or read an inbox. If ctx has a turn, other readers may go between them.
+func (r *Readers) AddLag(ctx context.Context, view Viewer, pools []*pb.PoolInfo, reach Reach) error {
 	for _, info := range pools {
-		if info.GetSpec().GetGroup() == nil {
+		if info.GetSpec().GetGroup() == nil && info.GetSpec().GetPartitions() == 0 {
 			continue
 		} else if err := turns.Yield(ctx); err != nil {
 			return err
+		} else if info.GetSpec().GetGroup() == nil {
+			backlogs, err := r.Backlogs(view, info.GetSpec().GetName(), reach)
+			if info.Backlog = totalOf(backlogs); err != nil {
+				return err
+			}
+			continue
 		}
 		lags, err := ShareLags(view, info.GetSpec().GetName())
 		if err != nil {

@@ -71,7 +71,10 @@ func (r *Readers) List(ctx context.Context, req *pb.Request) (*pb.Response, erro
 	if err != nil {
 		return nil, err
 	}
-	return resp, AddLag(ctx, r.server.View, resp.GetPools().GetPools())
+	if err := r.addBlockBacklogs(req.GetKeyId(), resp.GetShards().GetShards()); err != nil {
+		return nil, err
+	}
+	return resp, r.AddLag(ctx, r.server.View, resp.GetPools().GetPools(), reachOf(req.GetKeyId()))
 }
 
 // LookUp answers from the state machine alone.

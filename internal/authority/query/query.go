@@ -64,12 +64,13 @@ type Readers struct {
 	// queues has one for each set that the server asks others for, so that a set which is down holds up only its own readers.
 	queues [severalSets + 1]atomic.Pointer[turns.Scheduler[flow]]
 
-	doubts atomic.Uint64 // see confirm
-	feeds  atomic.Int64  // being answered
-	memory atomic.Pointer[memory]
-	ahead  pagesAhead
-	early  earlyPages
-	pushed pushedStreams
+	doubts  atomic.Uint64 // see confirm
+	feeds   atomic.Int64  // being answered
+	memory  atomic.Pointer[memory]
+	ahead   pagesAhead
+	early   earlyPages
+	pushed  pushedStreams
+	inboxes inboxNotes
 }
 
 // New returns the readers of a server. Run ServeFollowers too.

@@ -14,20 +14,22 @@ import (
 )
 
 // poolsInUse describes the pools that are not retired, and whose names are wanted.
-func (r *Replica) poolsInUse(ctx context.Context, wanted func(m *state.Machine, name string) bool) (pools []*pb.PoolInfo) {
+func (r *Replica) poolsInUse(ctx context.Context, wanted query.Reach) (pools []*pb.PoolInfo) {
 	_, _ = r.viewReplayed(func(m *state.Machine) error {
 		pools = slices.DeleteFunc(m.Pools(func(name string) bool { return wanted(m, name) }),
 			func(p *pb.PoolInfo) bool { return p.GetState() == pb.PoolState_POOL_STATE_RETIRED })
 		return nil
 	})
-	if query.AddLag(ctx, r.viewReplayed, pools) != nil {
+	if r.readers.AddLag(ctx, r.viewReplayed, pools, wanted) != nil {
 		return nil
 	}
 	return pools
 }
 
+func everyName(*state.Machine, string) bool { return true }
+
 func (r *Replica) reportPools(m metrics.Sink) {
-	for _, p := range r.poolsInUse(r.ctx, func(*state.Machine, string) bool { return true }) {
+	for _, p := range r.poolsInUse(r.ctx, everyName) {
 		spec := p.GetSpec()
 		if in := spec.GetInbox(); in != nil {
 			m.Gauge("inbox_producers", "The producers that an inbox remembers.", float64(p.GetProducers()), "inbox", spec.GetName())
@@ -58,6 +60,15 @@ func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
 		ages = m.CursorAges(pool)
 		return nil
 	})
+	backlogs, _ := r.readers.Backlogs(r.viewReplayed, pool, everyName)
+	for block, b := range backlogs {
+		labels := []string{"pool", pool, "inbox", b.GetInbox(), "block", strconv.Itoa(block)}
+		sink.Gauge("block_backlog_events", "The events of its partition that a block has yet to handle.", float64(b.GetEvents()), labels...)
+		sink.Gauge("block_backlog_seconds", "The age of the oldest of them.", float64(b.GetAgeMs())/1000, labels...)
+		if b.GetTrimmed() > 0 {
+			sink.Gauge("block_trimmed_events", "Events that were trimmed before a block had handled them.", float64(b.GetTrimmed()), labels...)
+		}
+	}
 	for share, lag := range lags {
 		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", float64(lag)/1000, "pool", pool, "share", strconv.Itoa(share))
 	}

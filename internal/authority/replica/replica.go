@@ -181,6 +181,7 @@ func Start(cfg Config) (*Replica, error) {
 	})
 	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.free.Load) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, query.NoteInboxesEvery, r.readers.NoteInboxes) })
 	r.controller.Start()
 	r.tasks.Go(func() { r.readers.ServeFollowers(r.ctx) })
 	r.tasks.Go(r.eraseLogs)

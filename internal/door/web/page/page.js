@@ -12,7 +12,8 @@
  *   hotShardsHidden: boolean, oddClocksHidden: boolean,
  *   waitBoundsMs: number[], waitCounts: string[], pools: Pool[]}} Activity
  * @typedef {{spec: {name: string, shards: number, group?: {prefix: string} | null, inbox?: object | null}, state: string, held: number, workers: number,
- *   onProbation: number, lagMs: string}} Pool
+ *   onProbation: number, failing: number, lagMs: string, backlog?: Backlog | null}} Pool
+ * @typedef {{events: string, ageMs: string, trimmed: string}} Backlog
  * @typedef {{held: boolean, worker: string, token: string, first: string, next: string, cursor: string, waiters: number}} Shard
  */
 
@@ -128,15 +129,21 @@ function percentile(bounds, counts, share) {
   return i < bounds.length ? `≤ ${bounds[i]} ms` : `> ${bounds.at(-1)} ms`;
 }
 
+/** @param {string} ms */
+const seconds = (ms) => `${(Number(ms) / 1000).toFixed(1)} s`;
+
+/** @param {Backlog} b */
+const backlog = (b) => `${seconds(b.ageMs)}, ${count(b.events)} events` + (b.trimmed === "0" ? "" : `, ${count(b.trimmed)} trimmed unread`);
+
 /** @param {Pool} p */
 const poolRow = (p) => [
   p.spec.name,
   p.spec.group ? `group of ${p.spec.group.prefix || "all streams"}` : p.spec.inbox ? "inbox" : "pool",
-  p.state === "POOL_STATE_PAUSED" ? "paused" : "active",
+  p.state === "POOL_STATE_PAUSED" ? "paused" : p.failing ? `handlers keep failing for ${count(p.failing)}` : "active",
   count(p.spec.shards),
   p.spec.inbox ? "–" : count(p.spec.shards - p.held),
   count(p.workers) + (p.onProbation ? ` (${count(p.onProbation)} on probation)` : ""),
-  p.spec.group ? `${(Number(p.lagMs) / 1000).toFixed(1)} s` : "–",
+  p.spec.group ? seconds(p.lagMs) : p.backlog ? backlog(p.backlog) : "–",
 ];
 
 /** @param {Activity} activity */

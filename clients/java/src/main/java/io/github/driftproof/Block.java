@@ -4,11 +4,13 @@ import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.session.Grant;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.zip.CRC32;
 
 /**
  * One grant of adjacent shards of a pool, with one token and one cursor for them all.
@@ -39,6 +41,16 @@ public final class Block extends Holding {
    */
   public int shardFor(long hash) {
     return first() + Math.floorMod(hash, size());
+  }
+
+  /**
+   * Returns the shard for a subject by the CRC-32 of its UTF-8, which workers in every language can
+   * compute.
+   */
+  public int shardFor(String subject) {
+    CRC32 hash = new CRC32();
+    hash.update(subject.getBytes(StandardCharsets.UTF_8));
+    return shardFor(hash.getValue());
   }
 
   /** Returns how many of this grant's batches are known to be stored. They are the earliest. */

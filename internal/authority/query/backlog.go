@@ -1,0 +1,157 @@
+package query
+
+import (
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// How far a pool's blocks are behind its inbox. Reading the age of each block's next event could cost a scrape thousands of requests
+// to the archive. So every server notes now and then where the partitions end. See journal/backlog.md.
+const (
+	// NoteInboxesEvery is the finest step of an age.
+	NoteInboxesEvery = time.Second
+	// Notes are thinned as they grow old, so that an age is too low by about one part in so many.
+	ageParts = 8
+)
+
+// growth has where an inbox's partitions ended at some service times, oldest first. A list is never changed.
+type growth []partitionEnds
+
+type partitionEnds struct {
+	at         time.Duration
+	partitions []state.Partition
+}
+
+func (g growth) with(note partitionEnds) (kept growth) {
+	if len(g) > 0 && slices.Equal(g[len(g)-1].partitions, note.partitions) {
+		return g
+	}
+	for i, n := range g {
+		if i == 0 || i == len(g)-1 || ageParts*(g[i+1].at-kept[len(kept)-1].at) > note.at-g[i+1].at {
+			kept = append(kept, n)
+		}
+	}
+	return append(kept, note)
+}
+
+// age returns how long a partition is known to have had an event.
+func (g growth) age(partition int, seq wire.Seq, now time.Duration) time.Duration {
+	has := func(i int) bool { return partition < len(g[i].partitions) && g[i].partitions[partition].Next > seq }
+	if first := sort.Search(len(g), has); first < len(g) {
+		return max(now-g[first].at, 0)
+	}
+	return 0
+}
+
+// inboxNotes has the growth of each inbox since the server started, or since a recovery, which may have taken numbers back.
+type inboxNotes struct {
+	mu    sync.Mutex
+	floor wire.Token
+	of    map[string]growth
+}
+
+func (n *inboxNotes) get(name string, floor wire.Token) growth {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if floor != n.floor {
+		return nil
+	}
+	return n.of[name]
+}
+
+// NoteInboxes must be called every NoteInboxesEvery.
+func (r *Readers) NoteInboxes() {
+	var names []string
+	var floor wire.Token
+	r.server.Peek(func(m *state.Machine) {
+		if m != nil { // a new server has none until it gets a snapshot
+			names, floor = m.Inboxes(), m.RecoveryFloor()
+		}
+	})
+	all := map[string]growth{}
+	for _, name := range names {
+		var note partitionEnds
+		r.server.Peek(func(m *state.Machine) { note = partitionEnds{m.ServiceTime(), m.Partitions(name)} })
+		all[name] = r.inboxes.get(name, floor).with(note)
+	}
+	r.inboxes.mu.Lock()
+	defer r.inboxes.mu.Unlock()
+	r.inboxes.floor, r.inboxes.of = floor, all
+}
+
+// Reach says whether the caller may know of a pool or an inbox.
+type Reach func(m *state.Machine, name string) bool
+
+func reachOf(key uint64) Reach {
+	return func(m *state.Machine, name string) bool { return m.Authorize(key, pb.Role_ROLE_READ, name+"/") == nil }
+}
+
+// Backlogs returns one for each partition of the inbox that a pool reads, or none.
+func (r *Readers) Backlogs(view Viewer, pool string, reach Reach) (all []*pb.Backlog, err error) {
+	var name string
+	var partitions []state.Partition
+	var cursors []string
+	var now time.Duration
+	var floor wire.Token
+	_, err = view(func(m *state.Machine) error {
+		if name = m.InboxReadBy(pool); name != "" && reach(m, name) {
+			partitions, now, floor = m.Partitions(name), m.ServiceTime(), m.RecoveryFloor()
+			cursors = m.BlockCursors(pool, len(partitions))
+		}
+		return nil
+	})
+	growth, suffix := r.inboxes.get(name, floor), inbox.SuffixOf(name)
+	for i, p := range partitions {
+		var c inbox.Cursor // a block that is missing or stopped by its cursor has handled nothing
+		if i < len(cursors) {
+			if c, _ = inbox.ParseCursor([]byte(cursors[i])); c.Suffix == inbox.PastEnd || c.Names() && c.Suffix != suffix {
+				c = inbox.Cursor{}
+			}
+		}
+		wanted := min(wire.Seq(c.Handled)+1, p.Next)
+		next := max(wanted, p.First)
+		b := &pb.Backlog{Inbox: name, Events: uint64(p.Next - next), AgeMs: uint64(growth.age(i, next, now).Milliseconds())}
+		if c.Suffix != inbox.SkipsTrimmed {
+			b.Trimmed = uint64(next - wanted)
+		}
+		all = append(all, b)
+	}
+	return all, err
+}
+
+func totalOf(backlogs []*pb.Backlog) (total *pb.Backlog) {
+	for _, b := range backlogs {
+		total = &pb.Backlog{Inbox: b.Inbox, Events: total.GetEvents() + b.Events, AgeMs: max(total.GetAgeMs(), b.AgeMs), Trimmed: total.GetTrimmed() + b.Trimmed}
+	}
+	return total
+}
+
+// addBlockBacklogs fills in those of the blocks among some shards.
+func (r *Readers) addBlockBacklogs(key uint64, shards []*pb.ShardInfo) (err error) {
+	ofPool := map[string][]*pb.Backlog{}
+	for _, info := range shards {
+		if info == nil || info.CursorAgeMs == nil { // only a block has one
+			continue
+		}
+		all, known := ofPool[info.Pool]
+		if !known {
+			if all, err = r.Backlogs(r.server.View, info.Pool, reachOf(key)); err != nil {
+				return err
+			}
+			ofPool[info.Pool] = all
+		}
+		if block, err := strconv.Atoi(strings.TrimPrefix(info.Shard, info.Pool+"/block/")); err == nil && block < len(all) {
+			info.Backlog = all[block]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package query
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+func TestAFewNotesGiveEveryEventsAge(t *testing.T) {
+	const seconds = 24 * 3600
+	var g growth
+	for s := range seconds + 1 { // the event s comes in the second s
+		g = g.with(partitionEnds{time.Duration(s) * time.Second, []state.Partition{{First: 1, Next: wire.Seq(s + 1)}}})
+	}
+	if len(g) > 200 {
+		t.Errorf("a day takes %d notes", len(g))
+	}
+	for seq := 1; seq <= seconds; seq++ {
+		got, want := g.age(0, wire.Seq(seq), seconds*time.Second), time.Duration(seconds-seq)*time.Second
+		if got > want || got < want-want/ageParts {
+			t.Fatalf("an event of %v has the age %v", want, got)
+		}
+	}
+	if got := g.age(0, seconds+1, 2*seconds*time.Second); got != 0 {
+		t.Errorf("an event that has yet to come has the age %v", got)
+	}
+}

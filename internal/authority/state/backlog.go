@@ -1,0 +1,60 @@
+package state
+
+import (
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+// Only the blocks' cursors say that a pool reads an inbox. So a pool counts as its reader once a block has handled an event.
+
+// InboxReadBy returns the name of the inbox that a pool reads, if it is known to read one.
+func (m *Machine) InboxReadBy(pool string) string {
+	p := m.poolsBy[pool]
+	if p == nil || p.inner == nil {
+		return ""
+	}
+	for block := range min(p.inner.size, maxBlock) {
+		if c, _ := inbox.ParseCursor(m.Cursor(p.inner.id(block))); c.Names() {
+			for _, name := range m.Inboxes() {
+				if inbox.SuffixOf(name) == c.Suffix {
+					return name
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// Inboxes returns their names.
+func (ps *poolTable) Inboxes() (names []string) {
+	for _, p := range ps.pools {
+		if p.inbox != nil {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+// Partition is one of an inbox's, which keeps the numbers from First up to, not including, Next.
+type Partition struct{ First, Next wire.Seq }
+
+// Partitions returns those of an inbox.
+func (m *Machine) Partitions(name string) (all []Partition) {
+	if p := m.poolsBy[name]; p != nil && p.inbox != nil {
+		all = make([]Partition, p.size)
+		for i := range all {
+			all[i].First, all[i].Next = m.Bounds(p.id(uint32(i)))
+		}
+	}
+	return all
+}
+
+// BlockCursors returns those of a pool's first n blocks, or of all if it has fewer.
+func (m *Machine) BlockCursors(pool string, n int) (cursors []string) {
+	if p := m.poolsBy[pool]; p != nil && p.inner != nil {
+		for block := range min(p.inner.size, uint32(n)) {
+			cursors = append(cursors, string(m.Cursor(p.inner.id(block))))
+		}
+	}
+	return cursors
+}
