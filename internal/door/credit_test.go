@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/testing/doortest"
 )
 
 // awaitAck returns the credit that came with the next acks, or -1 if none did.
@@ -24,35 +25,37 @@ func TestCreditFallsWithABacklogAndIsBackWithItsEnd(t *testing.T) {
 	r := newRig(t)
 	leader, c := r.servers[0], r.greet()
 	var seq wire.Seq
-	send := func() wire.Entry {
+	send := func(size int) wire.Entry {
 		seq++
-		c.append(seq, 100)
+		c.append(seq, size)
 		return <-leader.Bundles
 	}
-	want := func(when string, e wire.Entry, credit int) {
+	want := func(when string, e wire.Entry, least, most int) {
 		t.Helper()
 		leader.Store(e)
-		if got := c.awaitAck(); got != credit {
-			t.Fatalf("%s the credit is %d, want %d", when, got, credit)
+		if got := c.awaitAck(); got < least || got > most {
+			t.Fatalf("%s the credit is %d, want %d to %d", when, got, least, most)
 		}
 	}
-	want("at first", send(), wire.MaxCredit)
-	want("in the calm", send(), wire.MaxCredit)
+	want("at first", send(100), 1, 65<<10)
 
-	const others = 40
-	held := send()
+	const others, size = 40, 1000 << 10
+	held := send(size)
 	for range others {
 		other := r.greet()
-		if other.append(1, 1000<<10); other.sync()[wire.Busy] > 0 {
+		if other.append(1, size); other.sync()[wire.Busy] > 0 {
 			t.Fatal("an append was refused")
 		}
 	}
 	share := bundler.Budget / others
-	want("with a backlog", held, share)
+	want("with a backlog", held, 1, share)
 	for range others {
 		leader.Store(<-leader.Bundles)
 	}
-	want("after it", send(), wire.MaxCredit)
+	doortest.Until(t, "it is back", func() bool {
+		leader.Store(send(size))
+		return c.awaitAck() > 2*share
+	})
 }
 
 func TestOnlyACrowdIsToldHowLongTheDoorHeldItsAppends(t *testing.T) {

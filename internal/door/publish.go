@@ -97,7 +97,7 @@ func (c *conn) checkEpoch(item []byte) error {
 func (p *publisher) begin(id uint64) (tag uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.lastTag = (p.lastTag + 1) & math.MaxInt32 // the highest tag stands for a mark
+	p.lastTag = (p.lastTag | wire.TripBits + 1) &^ wire.TripBits & math.MaxInt32 // it reports no trip, and the highest tag stands for a mark
 	p.calls[p.lastTag] = id
 	return p.lastTag
 }

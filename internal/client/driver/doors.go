@@ -200,6 +200,7 @@ func (o *Doors) Welcomed(conn *dial.Conn, w *pb.Welcome) {
 
 func (o *Doors) heed(w *pb.Welcome) {
 	o.core.Place(w.GetSlotSets())
+	o.core.FirstCredit(int(w.GetFirstCredit()))
 	o.core.InCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
 }
 

@@ -138,7 +138,7 @@ func TestTheAnswerToAnEarlierCopyIsNotTakenForAQuickOne(t *testing.T) {
 	h.want("a second copy", len(h.datagrams()) == 1)
 	h.tell(nil, first...)
 	next := h.sendOnPath(l)
-	h.pass(deepQueue)
+	h.pass(200 * time.Millisecond)
 	h.tell(nil, next...)
 	h.sendOnPath(l)
 	h.pass(time.Millisecond)

@@ -17,10 +17,14 @@ func (h *harness) roundTrip(l *Lease, d time.Duration) {
 	h.ack(wire.Stored, copies...)
 }
 
-func TestAppendsGatherOnlyWhileAnswersShowAQueue(t *testing.T) {
+func TestAppendsGatherWhileAnAnswerIsOverdue(t *testing.T) {
 	for _, distance := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
 		h := newHarness(t)
 		a, b := h.acquire("a"), h.acquire("b")
+		h.core.Connected()
+		renewal := take(h, (*pb.Request).GetRenew)
+		h.pass(distance)
+		h.reply(renewal, testHold)
 		trickle := func() (sent []wire.Ack) {
 			for _, l := range []*Lease{a, b, a, b} {
 				sent = append(sent, h.send(l, 1)...)
@@ -28,33 +32,62 @@ func TestAppendsGatherOnlyWhileAnswersShowAQueue(t *testing.T) {
 			}
 			return sent
 		}
-		h.roundTrip(a, distance)
-		h.roundTrip(a, distance)
 		sent := trickle()
 		h.want("distance alone holds nothing back", len(sent) == 4, distance, sent)
-		h.pass(distance)
-		h.ack(wire.Stored, sent...)
-
-		h.roundTrip(a, distance+queueingFrom+distance/2)
-		sent = trickle()
-		h.want("a short queue holds them back for less than a round trip", len(sent) > 1, distance, sent)
-		h.pass(distance)
-		sent = append(sent, h.copies()...)
-		h.pass(distance)
-		h.ack(wire.Stored, sent...)
-
-		h.roundTrip(a, distance+deepQueue)
-		sent = trickle()
-		h.want("behind a queue, one goes", len(sent) == 1, distance, sent)
-		h.pass(2 * queueingFrom)
-		h.ack(wire.Stored, sent...)
-		sent = h.copies()
-		h.want("the rest go together", len(sent) == 3, distance, sent)
-
-		h.pass(distance)
-		h.ack(wire.Stored, sent...)
-		h.want("one quick answer ends it", len(trickle()) == 4, distance)
+		h.pass(distance + 20*time.Millisecond)
+		h.want("behind an overdue answer, none goes", len(trickle()) == 0, distance)
+		h.ack(wire.Stored, sent[0])
+		h.want("any answer sends them together", len(h.copies()) == 4, distance)
+		h.want("and ends it", len(trickle()) == 4, distance)
 	}
+}
+
+func (h *harness) pause(pause time.Duration, bytes int) {
+	h.want("the frame", h.core.Frame(wire.TypeCredit, wire.Credit{Bytes: bytes, Pause: pause}.AppendTo(nil)) == nil)
+}
+
+func TestAPauseHoldsBackAllLeasesAndThenOnePacketCarriesWhatHasGathered(t *testing.T) {
+	const pause = 100 * time.Millisecond
+	h := newHarness(t)
+	a, b := h.acquire("a"), h.acquire("b")
+	sent := h.send(a, 1)
+	h.pause(pause, 4096)
+	h.ack(wire.Stored, sent...)
+	h.pass(pause - 1)
+	h.want("none goes before its end", len(h.send(a, 3))+len(h.send(b, 2)) == 0)
+	h.pass(1)
+	sent = h.copies()
+	h.want("all go together", len(sent) == 5, sent)
+	h.pass(time.Millisecond)
+	h.want("the next awaits their answer", len(h.send(a, 1)) == 0)
+	h.pause(0, 4096)
+	h.ack(wire.Stored, sent[0])
+	h.want("which ends the pacing", len(h.copies()) == 1)
+}
+
+// tags notes the trip of each copy.
+type tags struct {
+	*harness
+	trips []wire.Trip
+}
+
+func (m *tags) SendAppend(item []byte) {
+	tag, _, _, _ := wire.ParseTagged(item, new(wire.Append))
+	m.trips = append(m.trips, wire.TripOf(tag))
+	m.harness.SendAppend(item)
+}
+
+func TestAnAppendReportsTheTripOfTheLatestAnswer(t *testing.T) {
+	h := &tags{harness: newHarness(t)}
+	h.core.host = h
+	l := h.acquire("a")
+	sent := h.send(l, 1)
+	h.pass(100 * time.Millisecond)
+	h.credit(0, 4096)
+	h.want("the frame", h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, 75*time.Millisecond)) == nil)
+	h.ack(wire.Stored, sent...)
+	h.send(l, 1)
+	h.want("the trips", slices.Equal(h.trips, []wire.Trip{wire.UnknownTrip, wire.TripFor(25 * time.Millisecond)}), h.trips)
 }
 
 func TestASlowAppendIsNotSentAgainWhileTheDoorHoldsIt(t *testing.T) {
@@ -71,29 +104,22 @@ func TestAnAppendThatWasOvertakenIsSentAgain(t *testing.T) {
 	h := newHarness(t)
 	a, b := h.acquire("a"), h.acquire("b")
 	lost := h.send(a, 1)
-	h.pass(forgottenAfter + time.Millisecond)
-	h.ack(wire.Stored, h.send(b, 1)...)
-	h.pass(sweepEvery + firstPause)
+	h.pass(time.Millisecond)
+	later := h.send(b, 1)
+	h.pass(forgottenAfter)
+	h.ack(wire.Stored, later...)
+	h.pass(sweepEvery)
 	h.want("sent again", slices.Equal(h.copies(), lost))
 }
 
-func TestAClientThatIsTurnedBackPausesAllItsLeasesEverLonger(t *testing.T) {
+func TestAClientThatIsTurnedBackPausesAllItsLeases(t *testing.T) {
 	h := newHarness(t)
 	a, b := h.acquire("a"), h.acquire("b")
 	h.ack(wire.Busy, h.send(a, 1)...)
 	h.want("another lease waits too", len(h.send(b, 1)) == 0)
-	tries := 0
-	for range 3000 {
-		h.pass(time.Millisecond)
-		copies := h.copies()
-		tries += len(copies)
-		h.ack(wire.Busy, copies...)
-	}
-	h.want("few tries in 3 s", 6 <= tries && tries <= 14, tries)
-	h.pass(longestPause)
+	h.pass(stoppedPause)
 	for copies := h.copies(); len(copies) > 0; copies = h.copies() {
 		h.ack(wire.Stored, copies...)
-		h.pass(firstPause)
 	}
 	h.want("both are stored", !a.Pending() && !b.Pending())
 }
@@ -125,36 +151,20 @@ func TestASlowCommandIsSentAgainEverLessOften(t *testing.T) {
 	h.want("a few copies in 30 s", 2 <= copies && copies <= 6, copies)
 }
 
-// A renewal, a release or a recalled lease's last append waits for as long as the appends before it do.
-func TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds(t *testing.T) {
-	for _, batchesPerSecond := range []int{4, 40, 1000} {
-		h := newHarness(t)
-		l := h.acquire("a")
-		var onLink []wire.Ack
-		for step := range 30 * batchesPerSecond {
-			h.fill(l)
-			onLink = append(onLink, h.copies()...)
-			h.want("the link never idles", len(onLink) > 0, batchesPerSecond, step)
-			h.want("what is in flight takes at most 3 s", len(onLink) <= 3*batchesPerSecond, batchesPerSecond, len(onLink))
-			h.pass(time.Second / time.Duration(batchesPerSecond))
-			h.ack(wire.Stored, onLink[0])
-			onLink = onLink[1:]
-			for _, r := range takeAll(h, (*pb.Request).GetRenew) {
-				h.reply(r, testHold)
-			}
-			if batchesPerSecond == 40 && step > 20*batchesPerSecond {
-				h.want("and all that is pending twice that", h.session.pending <= 6*batchesPerSecond, h.session.pending)
-			}
-		}
-	}
+// slowDown has an answer come late, with little credit.
+func (h *harness) slowDown(l *Lease) {
+	sent := h.send(l, 1)
+	h.pass(time.Second)
+	h.credit(0, leastFlight)
+	h.ack(wire.Stored, sent...)
 }
 
 func TestALeaseWithNothingPendingMayAppendWhileAnswersAreSlow(t *testing.T) {
 	h := newHarness(t)
 	busy, idle := h.acquire("a"), h.acquire("b")
 	events := [][]byte{make([]byte, 4*leastFlight)}
+	h.slowDown(busy)
 	h.want("the first append is taken", busy.Append(0, nil, events) == nil)
-	h.core.flowTo(0).flight.slow = true
 	h.want("a backlog is not", errors.Is(busy.Append(0, nil, events), ErrWindowFull))
 	h.want("but another lease's first append is", idle.Append(0, nil, events) == nil)
 }
@@ -163,14 +173,14 @@ func TestALeaseWithNothingPendingMayAppendWhileAnswersAreSlow(t *testing.T) {
 func TestAWriterIsWokenOnceItsLeaseHasNothingPending(t *testing.T) {
 	h := newHarness(t)
 	waiter, other := h.acquire("a"), h.acquire("b")
+	h.slowDown(waiter)
 	small := h.send(waiter, 1)
-	h.core.flowTo(0).flight.slow = true
 	events := [][]byte{make([]byte, 4*leastFlight)}
 	h.want("another lease's first append is taken", other.Append(0, nil, events) == nil)
 	h.want("a backlog is not", errors.Is(waiter.Append(0, nil, events), ErrWindowFull))
-	h.pass(flightTime)
+	h.pass(time.Second)
 	h.ack(wire.Stored, small...)
-	h.want("the flow is still slow and full", !h.core.flowTo(0).fits(4, false))
+	h.want("the flow is still slow and full", !h.core.fits(h.core.flowTo(0), 4, false))
 	h.want("the writer is woken", h.count(Writable) == 1)
 	h.want("and has room", waiter.Append(0, nil, events) == nil)
 }

@@ -55,7 +55,7 @@ func (h *harness) SendAppend(item []byte) {
 	if err != nil {
 		h.Fatal(err)
 	}
-	h.appends = append(h.appends, wire.Ack{Tag: tag, Shard: a.Shard, Token: a.Token, Seq: a.Seq})
+	h.appends = append(h.appends, wire.Ack{Tag: tag &^ wire.TripBits, Shard: a.Shard, Token: a.Token, Seq: a.Seq})
 }
 
 func newHarness(t testing.TB) *harness {

@@ -42,7 +42,7 @@ type Lease struct {
 	head, tail, unsent batchID
 	inFlight           int32
 	// stalled says that a copy was refused. Later ones will be too, so none is sent until all are
-	// answered and a pause has passed. Then a new round starts from head.
+	// answered. Then a new round starts from head.
 	stalled bool
 	listed  bool // it is in window.waiting
 	queued  bool // it is in a flow's ready
@@ -144,7 +144,7 @@ func (l *Lease) Append(tag uint64, cursor []byte, events [][]byte) error {
 		b.item = wire.AppendEvent(b.item, e)
 	}
 	l.next += wire.Seq(a.Count)
-	c.sendNew(l)
+	c.send(l)
 	return nil
 }
 
@@ -162,7 +162,7 @@ func (l *Lease) Save(tag uint64, cursor []byte, items []wire.Item) error {
 		b.item = wire.AppendAbout(b.item, e.Subject, e.Data)
 	}
 	c.window.scratch = a.Cursor
-	c.sendNew(l)
+	c.send(l)
 	return nil
 }
 

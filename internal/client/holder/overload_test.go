@@ -83,7 +83,7 @@ func TestACrowdRenewsNoMoreOftenWhenAnswersStop(t *testing.T) {
 func TestABacklogIsNotBegunOnThePath(t *testing.T) {
 	h, l := overloadedCrowd(t)
 	first := h.sendOnPath(l)
-	h.pass(time.Millisecond)
+	h.pass(30 * time.Millisecond)
 	const backlog = pathWindow / 32
 	h.want("it gathers", len(h.send(l, backlog))+len(h.datagrams()) == 0)
 	h.tell(nil, first...)

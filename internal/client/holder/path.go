@@ -150,9 +150,9 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 }
 
 // transmit sends a copy of the batch.
-func (c *Core) transmit(at batchID, by way) {
+func (c *Core) transmit(at batchID, by way, trip wire.Trip) {
 	p, b := &c.path, &c.window.batches[at]
-	tag := uint32(at)
+	tag := uint32(at) | trip.Tag()
 	if at == b.lease.head {
 		tag |= sentAsHead
 	}

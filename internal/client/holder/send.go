@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// After a refusal the pause doubles for as long as refusals keep coming and nothing is stored.
-	firstPause, longestPause = 8 * time.Millisecond, 512 * time.Millisecond
-	// stoppedPause is for a set that has stopped, or has no disk space.
-	stoppedPause = 500 * time.Millisecond
-
 	// A copy that the door no longer holds is taken for lost if the service answers other things this
 	// long after it was sent.
 	forgottenAfter = 3 * time.Second
@@ -75,20 +70,16 @@ func (c *Core) Ack(ack wire.Ack) {
 		return // about a batch that has had its answer
 	}
 	f, latest := w.flows[b.sentBy], slot == b.slot
-	if latest && b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
-		f.answered(b, ack.Status == wire.Stored, c.now)
-		if f.behindCrowd = 0; c.inCrowd() {
-			f.behindCrowd = f.queued
+	if latest && b.inFlight && !ack.Status.IsPushBack() { // that skips the door's queue
+		took := c.now.Sub(b.sentAt)
+		if f.pace.Answered(took); b.slot == 0 { // a datagram overtakes the connection
+			f.passedUpTo = max(f.passedUpTo, b.sentAt)
 		}
-		c.noteAnswer(b, f.queued)
-		w.pacing.answered(b.sentAt, c.now)
-		if w.pacing.toldAt == c.now && f.queued < overloadFrom { // fewer packets would not shorten the door's wait for the cluster
-			f.queued = max(f.queued-w.pacing.held, 0)
-		}
+		c.noteAnswer(b, took-min(f.pace.Quickest(), farthestTrip))
 	}
 	switch ack.Status {
 	case wire.Stored:
-		f.pause, f.storedAt = min(f.pause, firstPause), c.now
+		f.storedAt, f.turnedBack = c.now, false
 		c.noteStored(slot)
 		for b.lease != nil && !w.batches[l.head].rejected {
 			c.answer(l, Stored, nil)
@@ -110,14 +101,12 @@ func (c *Core) Ack(ack wire.Ack) {
 		if ack.Tag&sentAsHead != 0 {
 			l.giveUp(errConfirmedIsGone)
 		} else if latest {
-			c.refused(b, firstPause)
+			c.refused(b)
 		}
-	case wire.DiskFull, wire.SetStopped:
-		c.pushedBack(b, stoppedPause)
-	case wire.Busy:
-		c.pushedBack(b, firstPause)
 	default:
-		c.refused(b, firstPause)
+		f.turnedBack = true
+		f.pace.Refused(c.now)
+		c.refused(b)
 	}
 	c.sendReady()
 	c.send(l)
@@ -132,16 +121,17 @@ func (c *Core) send(l *Lease) {
 	}
 	set := c.setOf(l)
 	f := c.flowTo(set)
-	if l.stalled || l.session.Remaining() == 0 {
-		if w.enlist(l); l.stalled && l.inFlight == 0 {
-			c.retryAfterPause(f)
-		}
+	if l.stalled && l.inFlight == 0 {
+		c.rewind(l)
+	}
+	if l.stalled {
+		return // the answer to its last copy brings it here again
+	}
+	if l.session.Remaining() == 0 {
+		w.enlist(l)
 		return
 	}
-	if l.unsent != none && f.readyAt == 0 {
-		f.readyAt = c.now
-	}
-	for l.unsent != none && c.maySend(f) && !c.paced(f) {
+	for l.unsent != none && c.maySend(f) {
 		wasIdle := w.inFlight == 0 // before wayFor takes any copies back
 		by := c.wayFor(l, f)
 		if by == noWay {
@@ -153,23 +143,13 @@ func (c *Core) send(l *Lease) {
 		}
 		at, b := l.unsent, &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
-		f.sentAt, f.readyAt = c.now, 0
-		c.noteSent()
 		l.unsent = b.next
 		l.inFlight++
-		f.inFlight += b.cost()
 		w.inFlight += len(b.item)
-		c.transmit(at, by)
+		c.transmit(at, by, f.pace.Sent(b.cost(), c.now))
 	}
 	if l.unsent != none && !l.queued {
 		l.queued, f.ready = true, append(f.ready, l)
-	}
-}
-
-// sendNew is send for a new batch. If that makes a paced client send a packet, the leases that wait for one go with it.
-func (c *Core) sendNew(l *Lease) {
-	if c.send(l); c.window.pacing.sentAt == c.now {
-		c.sendReady()
 	}
 }
 
@@ -182,7 +162,7 @@ func (w *window) enlist(l *Lease) {
 
 func (c *Core) sendReady() {
 	for _, f := range c.window.flows {
-		for len(f.ready) > 0 && c.maySend(f) && !c.paced(f) {
+		for len(f.ready) > 0 && c.maySend(f) {
 			l := f.ready[0]
 			f.ready[0], f.ready = nil, f.ready[1:]
 			l.queued = false
@@ -201,45 +181,12 @@ func (c *Core) sendWaiting() {
 	}
 }
 
-// pushedBack follows a refusal that is meant for the whole flow, none of whose leases sends until the pause ends.
-func (c *Core) pushedBack(b *batch, pause time.Duration) {
-	if !b.inFlight {
-		return
+// refused has the batch's lease sent again from its head, once its other copies are answered.
+func (c *Core) refused(b *batch) {
+	if b.inFlight {
+		c.land(b)
+		b.lease.stalled = true
 	}
-	f := c.window.flows[b.sentBy]
-	f.flight.halve(f.inFlight, b.sentAt, c.now)
-	c.refused(b, pause)
-	f.turnedBack = true
-	c.retryAfterPause(f)
-}
-
-func (c *Core) retryAfterPause(f *flow) {
-	if !f.retry.isSet() {
-		c.set(&f.retry, c.now.Add(c.jitter(f.pause)))
-	}
-}
-
-func (c *Core) refused(b *batch, atLeast time.Duration) {
-	if !b.inFlight {
-		return
-	}
-	c.land(b)
-	b.lease.stalled = true
-	f := c.window.flows[b.sentBy]
-	if c.now.Sub(f.refusedAt) > 2*max(f.pause, longestPause) {
-		f.pause = 0
-	}
-	f.pause, f.refusedAt = max(f.pause, atLeast), c.now
-}
-
-func (c *Core) resendStalled(f *flow) {
-	f.pause, f.turnedBack = min(2*f.pause, longestPause), false
-	for _, l := range c.window.waiting {
-		if l.stalled && l.inFlight == 0 && c.flowTo(c.setOf(l)) == f {
-			l.stalled, l.unsent = false, l.head
-		}
-	}
-	c.sendWaiting()
 }
 
 // land notes that no copy of the batch awaits an answer.
@@ -247,7 +194,7 @@ func (c *Core) land(b *batch) {
 	if b.inFlight {
 		b.inFlight = false
 		b.lease.inFlight--
-		c.window.flows[b.sentBy].inFlight -= b.cost()
+		c.window.flows[b.sentBy].pace.Landed(b.cost(), c.now)
 		if c.window.inFlight -= len(b.item); b.slot != 0 {
 			c.freeSlot(b)
 		}
@@ -280,7 +227,7 @@ func (c *Core) sweepForgotten() {
 	}
 	for at := range c.window.batches {
 		if b := &c.window.batches[at]; b.inFlight && b.slot == 0 && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.servedAt().Sub(b.sentAt) > forgottenAfter {
-			c.refused(b, firstPause)
+			c.refused(b)
 			c.send(b.lease)
 		}
 	}

@@ -25,13 +25,15 @@ func TestPushBackResendsInOrderWithASmallerWindow(t *testing.T) {
 	h := newHarness(t)
 	l := h.acquire("a")
 	copies := h.send(l, 8)
+	h.pause(time.Millisecond, 4096)
 	h.ack(wire.Busy, copies[0])
 	h.want("nothing is sent behind a refusal", len(h.send(l, 1)) == 0)
+	h.pause(time.Millisecond, 0)
 	h.ack(wire.OutOfOrder, copies[1:]...)
 	h.want("it pauses", len(h.copies()) == 0)
-	h.pass(longestPause)
+	h.pass(10 * time.Millisecond)
 	resent := h.copies()
-	h.want("half are sent again, unchanged", slices.Equal(resent, copies[:4]), resent)
+	h.want("one is sent again, unchanged", slices.Equal(resent, copies[:1]), resent)
 	for ; len(resent) > 0; resent = h.copies() {
 		h.ack(wire.Stored, resent...)
 	}
@@ -46,7 +48,7 @@ func TestOutOfOrderEndsALeaseOnlyIfNothingEarlierWasPending(t *testing.T) {
 	var resent []wire.Ack
 	for range 3 {
 		h.ack(wire.OutOfOrder, copies[1]) // it overtook the first
-		h.pass(longestPause)
+		h.pass(stoppedPause)
 		resent = h.copies()
 		h.want("a late or repeated answer only has it sent again", l.Held() && len(resent) == 1, resent)
 	}

@@ -1,7 +1,7 @@
 package holder
 
 import (
-	"time"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -11,15 +11,15 @@ import (
 
 func (c *Core) initSender() {
 	c.window.batches = make([]batch, 1) // batchID 0 stands for none
-	c.settling.timer.fire, c.window.nextPacket.fire = c.settle, c.sendReady
+	c.settling.timer.fire = c.settle
 }
 
 // senderMoved follows a change of door.
 func (c *Core) senderMoved() {
-	c.window.pacing = pacing{}
-	c.stop(&c.window.nextPacket)
+	c.window.trips = trips{}
 	for _, f := range c.window.flows {
-		f.newDoor()
+		f.turnedBack = false
+		f.pace.Moved()
 	}
 }
 
@@ -41,28 +41,23 @@ func (c *Core) senderFrame(t wire.Type, body []byte) (err error) {
 			return err
 		}
 		f := c.flowTo(uint8(credit.Set)) // it rises only ahead of acks, which make use of it
-		f.credit, c.window.mark = credit.Bytes, credit.Mark
+		f.pace.Granted(credit, c.now)
+		c.window.grantedTo, c.window.mark = f, credit.Mark
 	case wire.TypeHeld:
-		p := &c.window.pacing
-		if p.held, err = wire.ParseHeld(body); err != nil {
-			return err
+		held, err := wire.ParseHeld(body)
+		if f := c.window.grantedTo; f != nil {
+			f.pace.Held(held)
 		}
-		p.told = true
+		return err
 	}
 	return nil
 }
 
-// senderLost says that datagrams keep being lost.
-func (c *Core) senderLost() { c.window.pacing.lost = true }
-
-// senderTrip takes the time that a renewal took.
-func (c *Core) senderTrip(took time.Duration) { c.window.pacing.noteTrip(took) }
-
-func (c *Core) quickestTrip() time.Duration {
-	return min(c.window.pacing.quickest[0], c.window.pacing.quickest[1])
+func (c *Core) isPaced() bool {
+	return slices.ContainsFunc(c.window.flows, func(f *flow) bool { return f.pace.Paused() })
 }
 
-func (c *Core) isPaced() bool { return c.window.pacing.spacing > 0 }
+func (c *Core) senderLost() {}
 
 // doorHoldsNothingBefore says that the door has answered or dropped every append that the connection took before then.
 func (c *Core) doorHoldsNothingBefore(at clock.Instant) {

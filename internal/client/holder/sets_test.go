@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 )
 
 // fill appends until the lease takes no more, and returns how many it took.
@@ -36,14 +37,22 @@ func (h *harness) credit(set wire.SetID, bytes int) {
 	h.want("the frame", h.core.Frame(wire.TypeCredit, wire.Credit{Set: set, Bytes: bytes}.AppendTo(nil)) == nil)
 }
 
+// stop answers what is in flight as a door does for a set that has stopped, and returns how many copies that was.
+func (h *harness) stop(set wire.SetID) int {
+	h.want("the frame", h.core.Frame(wire.TypeCredit, wire.Credit{Set: set, Pause: stoppedPause}.AppendTo(nil)) == nil)
+	return h.answerAll(wire.SetStopped)
+}
+
+const stoppedPause = 500 * time.Millisecond
+
 func (h *harness) wantNothingLeft() {
 	h.Helper()
 	for set, f := range h.core.window.flows {
-		h.want("nothing is left", f.arena.used == 0 && f.pending == 0 && f.inFlight == 0, set)
+		h.want("nothing is left", f.arena.used == 0 && f.pending == 0 && f.pace.InFlight() == 0, set)
 	}
 }
 
-const wholeWindow = sendBufferBytes / (8 << 10)
+const wholeWindow = pace.Buffer / (8 << 10)
 
 func TestAStoppedSetLeavesTheWindowToOtherShards(t *testing.T) {
 	h := newHarness(t)
@@ -56,7 +65,7 @@ func TestAStoppedSetLeavesTheWindowToOtherShards(t *testing.T) {
 		stopped = append(stopped, l)
 		for range 2 {
 			taken += h.fill(l)
-			h.answerAll(wire.SetStopped)
+			h.stop(1)
 		}
 	}
 	h.want("the stopped set's batches are bounded", taken <= wholeWindow+1, taken)
@@ -67,11 +76,11 @@ func TestAStoppedSetLeavesTheWindowToOtherShards(t *testing.T) {
 
 	tries := 0
 	for range 12 {
-		h.pass(longestPause)
-		tries = h.answerAll(wire.SetStopped)
+		h.pass(stoppedPause)
+		tries = h.stop(1)
 	}
 	h.want("the stopped set is tried with one batch", tries == 1, tries)
-	h.pass(longestPause)
+	h.pass(stoppedPause)
 	h.want("all are sent when the set is back", h.answerAll(wire.Stored) == taken && !slices.ContainsFunc(stopped, (*Lease).Pending))
 	h.wantNothingLeft()
 }
@@ -95,7 +104,7 @@ func TestASlowSetIsNotSentItsAppendsAgainBecauseAnotherAnswers(t *testing.T) {
 	h.send(h.acquire("a"), 3)
 	h.pass(forgottenAfter + time.Millisecond)
 	h.ack(wire.Stored, h.send(well, 1)...)
-	h.pass(sweepEvery + firstPause)
+	h.pass(sweepEvery)
 	h.want("no second copy", len(h.copies()) == 0)
 }
 
@@ -104,12 +113,12 @@ func TestCreditBoundsOnlyItsOwnSet(t *testing.T) {
 	h.twoSets()
 	well, slow := h.acquire("A"), h.acquire("a")
 	h.credit(1, 20<<10)
+	h.roundTrip(slow, time.Second)
 	taken := h.fill(slow)
 	flight := h.copies()
 	h.want("the caller keeps what is beyond twice the credit", taken == 5, taken)
 	h.want("the slow set gets its credit, and less than a batch more", len(flight) == 3, len(flight))
-	h.fill(well)
-	h.answerAll(wire.Stored) // which lets its flight grow
+	h.credit(0, wire.MaxCredit)
 	h.events = nil
 	more := h.fill(well)
 	h.want("the other gets all", len(h.copies()) == more && more > wholeWindow/2, more)
@@ -143,10 +152,10 @@ func TestAppendsFollowASlotThatLeavesAStoppedSet(t *testing.T) {
 	l := h.acquire("a")
 	h.credit(1, 20<<10)
 	taken := h.fill(l)
-	h.answerAll(wire.SetStopped)
+	h.stop(1)
 	h.core.Place(nil)
 	h.want("the writer is woken, and has the new set's window", h.count(Writable) == 1 && h.fill(l) > wholeWindow/2)
-	h.pass(longestPause)
+	h.pass(stoppedPause)
 	h.want("all are stored", h.answerAll(wire.Stored) > taken+wholeWindow/2 && !l.Pending())
 	h.wantNothingLeft()
 }

@@ -17,6 +17,6 @@ func (l *Lease) AppendMessages(tag uint64, cursor []byte, messages []wire.Messag
 		b.item = wire.AppendAbout(b.item, m.Subject, m.Data)
 	}
 	l.next += wire.Seq(a.Count)
-	c.sendNew(l)
+	c.send(l)
 	return nil
 }

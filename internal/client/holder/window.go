@@ -18,7 +18,10 @@ const none batchID = 0
 const sentAsHead = 1 << 31
 
 // aboutCopy are the bits of a tag that are not its batchID.
-const aboutCopy = sentAsHead | wire.WindowSlotBits
+const aboutCopy = sentAsHead | wire.WindowSlotBits | wire.TripBits
+
+// mostBatches is how many ids the other bits can tell apart.
+const mostBatches = ^uint32(aboutCopy)
 
 type batch struct {
 	lease  *Lease // nil while the id is free
@@ -57,18 +60,22 @@ type window struct {
 
 	flows    []*flow // by set
 	slotSets [256]byte
-	waiting  []*Lease // those that wait for a connection, a resumption or the end of a pause
+	waiting  []*Lease // those that wait for a way to a door, or for their session to resume
 
 	mark wire.ErasureMark // for new batches
 
-	pacing     pacing
-	nextPacket timer
+	firstCredit int
+	grantedTo   *flow // by the latest Credit frame
+	trips       trips
 
 	inFlight int           // bytes, in all flows
 	movedAt  clock.Instant // when an append was last answered, or the first was sent
 	// storingAt is when an append was last stored, or a door with a leader said that one is arriving.
 	storingAt clock.Instant
 }
+
+// isFull is true only if several sets each have a whole window of tiny batches.
+func (w *window) isFull() bool { return w.firstFree == none && len(w.batches) > int(mostBatches) }
 
 // InFlight returns the bytes of the appends that were sent and await an answer.
 func (c *Core) InFlight() int { return c.window.inFlight }
@@ -152,7 +159,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w.lastFree = at
 	c.host.Answered(a)
 
-	if len(f.blocked) > 0 && f.fits(3, !l.Pending()) { // so that each wake-up finds room for many appends
+	if len(f.blocked) > 0 && c.fits(f, 3, !l.Pending()) { // so that each wake-up finds room for many appends
 		f.wakeWriters()
 	}
 	if !l.Pending() {

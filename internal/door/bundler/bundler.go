@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/remote"
@@ -35,9 +36,11 @@ type Bundler struct {
 	cfg     Config
 	ctx     context.Context
 	closing sync.WaitGroup // links to nodes that have left the layout
-	crowded atomic.Bool
+	clients atomic.Int64
 	taken   atomic.Uint64
 	beats   atomic.Int64
+	// pacedUntil is the beat from which Pacing is false.
+	pacedUntil atomic.Int64
 	// id is random. A set's bundles are named with it plus the set's number.
 	id     uint64
 	layout atomic.Pointer[layout]
@@ -179,12 +182,16 @@ func (s *Bundler) Trim(barred func(key uint64) bool) {
 	}
 }
 
-// A door with so many connections tells its clients how long it held their appends, which lets them pace their packets.
-// Fewer clients cannot overload it with one packet each, and pacing would only delay them.
-const crowd = 256
-
 // SetConnections takes the number of the door's connections.
-func (s *Bundler) SetConnections(n int) { s.crowded.Store(n >= crowd) }
+func (s *Bundler) SetConnections(n int) { s.clients.Store(int64(n)) }
+
+func (s *Bundler) isCrowded() bool { return s.clients.Load() >= pace.Crowd }
+
+// FirstCredit returns what a client may have unanswered before its first answer.
+func (s *Bundler) FirstCredit() uint32 { return uint32(pace.FirstCredit(int(s.clients.Load()))) }
+
+// Pacing reports whether the door has given pauses for a queue within the last second.
+func (s *Bundler) Pacing() bool { return s.beats.Load() < s.pacedUntil.Load() }
 
 // SetOf returns the set that takes a shard's appends.
 func (s *Bundler) SetOf(id wire.ShardID) wire.SetID { return s.layout.Load().SetOf(id) }

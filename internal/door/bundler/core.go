@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -24,6 +25,7 @@ const (
 // credit is. It has no clock, lock or goroutine. A bundle passes through due, packed, nextPacked, answered and recycle.
 type core struct {
 	budget
+	governor   pace.Governor
 	brake      brake
 	erasure    erasure
 	screenings screenings
@@ -45,8 +47,10 @@ func (c *core) take(offers []offer, appends []Tagged, now clock.Instant) {
 	for i := range offers {
 		o := &offers[i]
 		if !c.admits(o.share, o.meter.isAhead(now) || c.hasNoRoomForTiny(appends[start:o.end])) {
-			o.refused, start = wire.Busy, o.end
+			c.refuse(o, wire.Busy, now)
+			start = o.end
 		}
+		c.governor.Offered(&o.share.use, o.trip)
 		for overhead := o.overhead; start < o.end; start, overhead = start+1, 0 {
 			t := &appends[start]
 			cost := t.cost() + overhead
@@ -59,6 +63,10 @@ func (c *core) take(offers []offer, appends []Tagged, now clock.Instant) {
 			}
 		}
 	}
+}
+
+func (c *core) refuse(o *offer, status wire.Status, now clock.Instant) {
+	o.refused, o.terms = status, c.governor.Refuse(&o.share.use, status, now)
 }
 
 func (c *core) place(from origin, t *Tagged, cost int, since clock.Instant) {
@@ -113,9 +121,27 @@ func (c *core) nextPacked() (b *bundle) {
 	return b
 }
 
-func (c *core) answered(b *bundle) {
+// answered takes a bundle whose acks have their statuses.
+func (c *core) answered(b *bundle, clients int, now clock.Instant) {
 	c.inFlight, c.inFlightBytes = c.inFlight-1, c.inFlightBytes-b.size
-	c.refund(&b.replies)
+	c.governor.Answered(now.Sub(b.opened), clients, now)
+	c.settle(&b.replies, now)
+}
+
+// settle gives the answers to some appends their terms.
+func (c *core) settle(r *replies, now clock.Instant) {
+	c.refund(r)
+	for _, o := range r.byOutlet {
+		for i := range o.spans {
+			s := &o.spans[i]
+			if status := r.acks[s.start].Status; status.IsPushBack() {
+				s.terms = c.governor.Refuse(&s.share.use, status, now)
+			} else {
+				s.terms = c.governor.Grant(&s.share.use, s.cost, s.trip, now.Sub(s.since), now)
+			}
+			s.terms.Credit = min(s.terms.Credit, c.credit())
+		}
+	}
 }
 
 // recycle takes a bundle whose answers have been delivered.

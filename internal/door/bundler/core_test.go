@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -57,7 +58,7 @@ func (w *world) offer(shard, size int, marked bool) {
 	if marked {
 		t.Mark, w.clear[keyOf(&t.Append)] = w.erasure.mark, w.erasure.index
 	}
-	offers := []offer{{origin: origin{p, w, p.shareIn(0), nil}, end: 1}}
+	offers := []offer{{origin: origin{p, w, p.shareIn(0), nil, 0}, end: 1}}
 	if w.take(offers, []Tagged{t}, w.now); offers[0].refused == 0 {
 		p.unanswered[p.sent] = true
 	}
@@ -97,8 +98,8 @@ func (w *world) screenOne() {
 				statuses[i], w.clear[keyOf(&a)] = byte(wire.Repeated), 0
 			}
 		}
-		stale := w.screened(q, statuses)
-		stale.deliver(wire.Credit{}, w.now, false)
+		stale := w.screened(q, statuses, w.now)
+		stale.deliver(wire.Credit{}, w.now, false, nil)
 	}
 }
 
@@ -124,8 +125,8 @@ func (w *world) packOne() {
 
 func (w *world) answerOne() {
 	if b := takeAny(w, &w.sent); b != nil {
-		w.answered(b)
-		b.replies.deliver(wire.Credit{}, w.now, false)
+		w.answered(b, len(w.peers), w.now)
+		b.replies.deliver(wire.Credit{}, w.now, false, nil)
 		w.recycle(b)
 	}
 }
@@ -162,7 +163,7 @@ func TestAppendsKeepTheirOrderAndAreAnsweredOnceThroughErasures(t *testing.T) {
 			steps[n%len(steps)]()
 		}
 		if w.budget != (budget{}) || w.inFlight+w.inFlightBytes != 0 ||
-			slices.ContainsFunc(w.peers, func(p *peer) bool { return len(p.unanswered) > 0 || *p.shareIn(0) != share{} }) {
+			slices.ContainsFunc(w.peers, func(p *peer) bool { return len(p.unanswered) > 0 || *p.shareIn(0) != share{use: p.shareIn(0).use} }) {
 			t.Fatalf("seed %d leaves %+v, and %d bundles", seed, w.budget, w.inFlight)
 		}
 	}
@@ -228,7 +229,7 @@ const inABatch, inABundle = 32, 128
 
 func newFleet() *fleet {
 	s := New(context.Background(), Config{Upstream: upstream.New(context.Background(), upstream.Config{}), Clock: clock.System{}})
-	s.SetConnections(crowd)
+	s.SetConnections(pace.Crowd)
 	f := &fleet{queue: s.queues()[0], peers: make([]peer, 40_000), random: rand.New(rand.NewPCG(1, 2))}
 	f.intake = s.NewIntake(f)
 	for range inABundle {

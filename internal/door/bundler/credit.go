@@ -1,10 +1,11 @@
 package bundler
 
-import "github.com/driftproof/driftproof/internal/net/wire"
+import (
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
+)
 
-// Every answer tells its sender how much it may have unanswered in that set: its credit. A backlog thus waits in the
-// clients, unsent, and they go at the pace at which the set and the leader answer, whatever slows those. The credit is
-// the same for all senders. Each one's own window keeps it from taking more than it has lately used. See journal/one-credit.md.
+// Package pace decides each sender's credit. This file bounds the sum of them all, and turns back those who do not keep to theirs.
 
 // Budget is what a queue shares out, in wire.Cost. It must cover what a crowd has unanswered when answers take a second,
 // or a hot shard among them gets nothing. A queue never holds much more than four times this.
@@ -23,9 +24,10 @@ type share struct {
 	// screening is the number of the screening that has its latest appends, or 0.
 	screening  uint32
 	turnedBack bool
+	use        pace.Use
 }
 
-// credit is what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
+// credit is the most that a sender gets. It is what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
 func (b *budget) credit() int { return max(Budget-b.cost, Budget/max(b.senders, 1)) }
 
 // admits refuses a sender that is past a limit, such as its key's, or that has twice its credit, so that a flood is turned back and its neighbours are not. The door

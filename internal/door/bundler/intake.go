@@ -2,6 +2,7 @@ package bundler
 
 import (
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -29,6 +30,7 @@ type offer struct {
 	end      int
 	overhead int // its cost beyond theirs
 	refused  wire.Status
+	terms    pace.Terms // of a refusal
 }
 
 // NewIntake returns an Intake whose answers go to the outlet.
@@ -72,7 +74,7 @@ func (in *Intake) sort(from Sender) {
 		set := l.SetOf(in.parsed[i].Shard)
 		g, share := &in.bySet[set], from.shareIn(set)
 		if n := len(g.offers); n == 0 || g.offers[n-1].share != share {
-			g.offers = append(g.offers, offer{origin: origin{from, in.outlet, share, in.meter}})
+			g.offers = append(g.offers, offer{origin: origin{from, in.outlet, share, in.meter, wire.TripOf(in.parsed[i].Tag)}})
 		}
 		g.appends = append(g.appends, in.parsed[i])
 		g.offers[len(g.offers)-1].end = len(g.appends)
@@ -97,11 +99,11 @@ func (in *Intake) submit(send bool) {
 		for i := range g.offers {
 			o := &g.offers[i]
 			for ; o.refused != 0 && start < o.end; start++ {
-				in.refused.add(o.origin, &g.appends[start], o.refused, 0, 0)
+				in.refused.add(o.origin, &g.appends[start], o.refused, 0, 0).terms = o.terms
 			}
 			start = o.end
 		}
-		in.refused.deliver(credit, 0, false)
+		in.refused.deliver(credit, 0, false, nil)
 		clear(g.appends)
 		clear(g.offers)
 		g.appends, g.offers = g.appends[:0], g.offers[:0]

@@ -21,6 +21,7 @@ type queue struct {
 
 	mu      priority.Mutex
 	core    core
+	term    uint64        // of the leader
 	sending bool          // a goroutine is passing packed bundles on
 	readAt  clock.Instant // the end of the last round of reading
 	// If timed is set, the timer fires at wakeAt.
@@ -35,13 +36,16 @@ func (s *Bundler) newQueue(set wire.SetID) *queue {
 	return q
 }
 
-// take takes or refuses each offer, and returns the credit. Unless send is set, sendDue must follow.
+// take takes or refuses each offer, and returns what all credits have in common. Unless send is set, sendDue must follow.
 func (q *queue) take(offers []offer, appends []Tagged, send bool) wire.Credit {
 	refusal, now := q.refusal(), q.clock.Now()
 	var first *bundle
 	queued := q.mu.LockLow()
 	if refusal == 0 {
 		q.core.take(offers, appends, now)
+	}
+	for i := 0; refusal != 0 && i < len(offers); i++ {
+		q.core.refuse(&offers[i], refusal, now)
 	}
 	if send {
 		first = q.startAllButOne(q.clock.Now(), 0, queued)
@@ -52,7 +56,7 @@ func (q *queue) take(offers []offer, appends []Tagged, send bool) wire.Credit {
 	start := 0
 	for i := range offers {
 		o := &offers[i]
-		if o.refused = max(o.refused, refusal); o.refused == wire.DiskFull || o.refused != 0 && q.diskFull.Load() {
+		if o.refused == wire.DiskFull || o.refused != 0 && q.diskFull.Load() {
 			q.bundler.full.Add(uint64(o.end - start))
 		} else if o.refused != 0 {
 			q.bundler.busy.Add(uint64(o.end - start))
@@ -75,9 +79,9 @@ func (q *queue) refusal() wire.Status {
 	return 0
 }
 
-// credit needs the lock.
+// credit returns what all credits have in common. It needs the lock.
 func (q *queue) credit() wire.Credit {
-	return wire.Credit{Set: q.set, Bytes: q.core.credit(), Mark: q.core.erasure.mark}
+	return wire.Credit{Set: q.set, Mark: q.core.erasure.mark}
 }
 
 // sendDue follows a round of reading. What is due before the middle of the next round goes now.
@@ -173,14 +177,16 @@ func (q *queue) answer(b *bundle, statuses []byte) {
 	}
 	q.mu.Lock()
 	now := q.clock.Now()
-	q.core.answered(b)
+	if q.core.answered(b, int(q.bundler.clients.Load()), now); q.core.governor.Pause() > 0 {
+		q.bundler.pacedUntil.Store(q.bundler.beats.Load() + int64(wire.LongestPause/wire.Beat))
+	}
 	credit := q.credit()
 	q.startAll(now, 0)
 	q.mu.Unlock()
 
 	q.noteMoving()
 	q.bundler.waits.Observe(now.Sub(b.opened), len(statuses))
-	b.replies.deliver(credit, now, q.bundler.crowded.Load())
+	b.replies.deliver(credit, now, q.bundler.isCrowded(), q.clock)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.core.recycle(b)
@@ -195,7 +201,10 @@ func (q *queue) holds(from Sender) bool {
 func (q *queue) follow(t *pb.Topology) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.core.erasure = erasureOf(t)
+	if q.core.erasure = erasureOf(t); q.term != t.GetTerm() {
+		q.term = t.GetTerm()
+		q.core.governor.NewLeader()
+	}
 	if all := t.GetLayout().GetSets(); int(q.set) < len(all) {
 		q.core.brake.setBacklog(float64(all[q.set].GetBacklog()))
 	}

@@ -24,11 +24,11 @@ func (q *queue) screen(asked *question) {
 		return
 	}
 	q.mu.Lock()
-	stale, now := q.core.screened(asked, statuses), q.clock.Now()
-	credit := q.credit()
+	now := q.clock.Now()
+	stale, credit := q.core.screened(asked, statuses, now), q.credit()
 	q.startAll(now, 0)
 	q.mu.Unlock()
-	stale.deliver(credit, now, q.bundler.crowded.Load())
+	stale.deliver(credit, now, q.bundler.isCrowded(), q.clock)
 }
 
 // ask goes on until a server has answered, as a bundle waits for a leader. It is false if the door closes first.

@@ -110,7 +110,7 @@ func (c *core) hasCleared(s *screening) bool {
 }
 
 // screened takes a status for each head of a question. It moves what is clear into bundles, and returns the answers to what must reach no disk.
-func (c *core) screened(q *question, statuses []byte) (stale replies) {
+func (c *core) screened(q *question, statuses []byte, now clock.Instant) (stale replies) {
 	s, all := q.screening, &c.screenings
 	for i := range s.appends {
 		if d := &s.appends[i]; d.asked {
@@ -125,7 +125,7 @@ func (c *core) screened(q *question, statuses []byte) (stale replies) {
 		c.endScreening(all.waiting[0], &stale)
 		all.waiting = slices.Delete(all.waiting, 0, 1)
 	}
-	c.refund(&stale)
+	c.settle(&stale, now)
 	return stale
 }
 

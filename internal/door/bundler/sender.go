@@ -94,7 +94,7 @@ func (s *Bundler) Offer(set wire.SetID, from *Caller, appends []Tagged) wire.Sta
 	if len(appends) == 0 {
 		return 0
 	}
-	offers := []offer{{origin: origin{from, callers{}, from.shareIn(set), s.meters.of(from.Binding)}, end: len(appends), overhead: callCost}}
+	offers := []offer{{origin: origin{from, callers{}, from.shareIn(set), s.meters.of(from.Binding), 0}, end: len(appends), overhead: callCost}}
 	s.queues()[set].take(offers, appends, true)
 	return offers[0].refused
 }

@@ -33,5 +33,10 @@ func TripFor(took time.Duration) Trip {
 // Tag returns the trip as it stands in a tag.
 func (t Trip) Tag() uint32 { return uint32(t) << tripShift }
 
-// Duration is for a trip that is neither 0 nor UnknownTrip.
-func (t Trip) Duration() time.Duration { return time.Duration(t-1) * time.Duration(t-1) * tripUnit }
+// Duration is 0 for a trip that is 0 or unknown.
+func (t Trip) Duration() time.Duration {
+	if t == 0 || t == UnknownTrip {
+		return 0
+	}
+	return time.Duration(t-1) * time.Duration(t-1) * tripUnit
+}

@@ -315,7 +315,7 @@ func TestBatchesInFlightAreSettledExactly(t *testing.T) {
 				if w.send(d, h.Lease); i < arrive {
 					end = h.Next()
 				}
-				w.sleep(20 * time.Millisecond)
+				w.sleep(4 * time.Millisecond) // later ones would wait for an answer
 			}
 			heal = all(heal, w.mute(h.p.host))
 

@@ -178,7 +178,8 @@ func (d *door) spread() time.Duration { return realdoor.Spread(d.inUse) }
 
 func (d *door) welcome() *pb.Welcome {
 	slow := slices.DeleteFunc(slices.Clone(d.slow), func(addr string) bool { return addr == d.addr && !d.leaving })
-	return &pb.Welcome{Self: d.addr, Doors: d.listed, Servers: d.serverAddrs, Slow: slow, SpreadMs: uint32(d.spread().Milliseconds())}
+	return &pb.Welcome{Self: d.addr, Doors: d.listed, Servers: d.serverAddrs, Slow: slow, SpreadMs: uint32(d.spread().Milliseconds()),
+		FirstCredit: d.bundler.FirstCredit()}
 }
 
 func (d *door) announce(t *pb.Topology) {

@@ -1,13 +1,11 @@
-package holder
+package pace
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/driftproof/driftproof/internal/net/wire"
-	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // A model of a crowd of clients whose packets share one queue on the way to their door. Times are in milliseconds.
@@ -20,8 +18,7 @@ type crowdModel struct {
 }
 
 type crowdPacket struct {
-	from    *harness
-	acks    []wire.Ack
+	*packet
 	timeout int
 	// sentAt is the time of its latest or next copy, and arrived says that one has passed the queue.
 	sentAt  int
@@ -29,54 +26,47 @@ type crowdPacket struct {
 }
 
 // p99 returns that of the waits of the events that are due between the two times.
-func (m crowdModel) p99(t *testing.T, from, to int) int {
-	const clients, meanRate, step, drain = 200, 0.0125, 2, 3000
-	random := rand.New(rand.NewPCG(1, 2))
-	crowd, leases, rates := make([]*harness, clients), make([]*Lease, clients), make([]float64, clients)
+func (m crowdModel) p99(seed uint64, from, to int) int {
+	const clients, meanRate, step, drain, cost = 200, 0.0125, 2, 3000, 90
+	random := rand.New(rand.NewPCG(seed, 2))
+	crowd, rates := make([]client, clients), make([]float64, clients)
 	for i := range crowd {
-		crowd[i] = newHarness(t)
-		crowd[i].core.rand = random
-		leases[i], rates[i] = crowd[i].acquire("a"), meanRate*(0.4+0.6*random.ExpFloat64())
+		rates[i] = meanRate * (0.4 + 0.6*random.ExpFloat64())
 	}
+	var door Governor
 	var queue []*crowdPacket
 	var waits []int
-	unanswered := map[*harness][]*crowdPacket{}
+	unanswered, due := map[*client][]*crowdPacket{}, 0
 	arriving, answered, passes := map[int][]*crowdPacket{}, map[int][]*crowdPacket{}, 0.0
 	for now := 0; now < to+drain; now += step {
+		instant := origin.Add(time.Duration(now) * ms)
 		for _, p := range answered[now] {
 			p.arrived = true
-			h, sent := p.from, unanswered[p.from]
+			sent := unanswered[p.from]
 			for ; len(sent) > 0 && sent[0].arrived; sent = sent[1:] {
-				_ = h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, 0))
-				h.ack(wire.Stored, sent[0].acks...)
+				door.answer(sent[0].packet, 0, Crowd, instant)
+				sent[0].land(instant)
+				for _, b := range sent[0].batches {
+					if at := int(b.dueAt.Sub(origin) / ms); at >= from && at < to {
+						waits = append(waits, now-at)
+					}
+				}
 			}
-			if unanswered[h] = sent; len(sent) > 0 && sent[0].sentAt > now && slices.Contains(sent, p) {
+			if unanswered[p.from] = sent; len(sent) > 0 && sent[0].sentAt > now && slices.Contains(sent, p) {
 				sent[0].sentAt, arriving[now] = now, append(arriving[now], sent[0])
 			}
 		}
-		for i, h := range crowd {
+		for i := range crowd {
+			c := &crowd[i]
 			if random.Float64() < step*rates[i] {
-				tag := 0
-				if now >= from && now < to {
-					waits = append(waits, -now)
-					tag = len(waits)
-				}
-				_ = leases[i].Append(uint64(tag), nil, [][]byte{nil}) // one that is refused counts as never answered
-			}
-			if len(h.appends) > 0 {
-				p := &crowdPacket{from: h, acks: h.copies(), timeout: 200, sentAt: now}
-				arriving[now], unanswered[h] = append(arriving[now], p), append(unanswered[h], p)
-			}
-			for _, a := range h.answers {
-				if a.Tag > 0 {
-					waits[a.Tag-1] += now
+				if c.append(cost, instant, instant); now >= from && now < to { // one that is refused counts as never answered
+					due++
 				}
 			}
-			for _, r := range takeAll(h, (*pb.Request).GetRenew) {
-				h.reply(r, testHold)
+			if sent := c.send(math.MaxInt, instant); sent != nil {
+				p := &crowdPacket{packet: sent, timeout: 200, sentAt: now}
+				arriving[now], unanswered[c] = append(arriving[now], p), append(unanswered[c], p)
 			}
-			h.answers = h.answers[:0]
-			h.pass(step * time.Millisecond)
 		}
 		rate := m.capacity(now) * clients * meanRate
 		for _, i := range random.Perm(len(arriving[now])) {
@@ -94,11 +84,7 @@ func (m crowdModel) p99(t *testing.T, from, to int) int {
 			answered[at] = append(answered[at], queue[0])
 		}
 	}
-	for i, wait := range waits {
-		if wait < 0 {
-			waits[i] = drain
-		}
-	}
+	waits = append(waits, slices.Repeat([]int{drain}, due-len(waits))...)
 	slices.Sort(waits)
 	return waits[len(waits)*99/100]
 }
@@ -119,11 +105,15 @@ func TestACrowdIsPacedThroughAnOverloadAndNoLonger(t *testing.T) {
 		"2 s after a deep overload": {crowdModel{dipUntil4s, 0, 10}, 6000, 9000, 250},
 		"a door short of CPU":       {crowdModel{steady(0.33), 0, 3}, 4000, 10000, 500},
 		"a network that drops":      {crowdModel{steady(0.5), 55, 3}, 4000, 10000, 500},
+		"a network that drops most": {crowdModel{steady(0.33), 55, 3}, 4000, 10000, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p99 := c.p99(t, c.from, c.to)
-			if t.Logf("the p99 is %d ms", p99); p99 > c.most {
+			var all []int
+			for seed := range uint64(4) {
+				all = append(all, c.p99(seed+1, c.from, c.to))
+			}
+			if t.Logf("%s: the p99s are %d ms", name, all); slices.Max(all) > c.most {
 				t.Fail()
 			}
 		})
