@@ -30,6 +30,8 @@ type s3 struct {
 	hidesVersions atomic.Bool
 	// covered has, as keys, the names that a deletion has covered with a marker, until a listing lacks them.
 	covered sync.Map
+	// large says that one request has not been enough to list it.
+	large atomic.Bool
 	// pageSize is nil until a listing has been cut short.
 	pageSize atomic.Pointer[int32]
 }
@@ -182,7 +184,8 @@ func (s *s3) List(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.corrected(ctx, names)
+	s.large.Store(len(names) > int(usualPage))
+	return s.corrected(ctx, names, "")
 }
 
 // list returns the objects under a prefix, without the prefix, and the whole paths of the folders there.

@@ -58,8 +58,8 @@ func (s *s3) eachVersion(ctx context.Context, after string, visit func(name stri
 	return nil
 }
 
-// listsNoVersions tells a store that cannot or will not do that from one that is failing.
-func listsNoVersions(err error) bool {
+// isDeclined tells a store that cannot or will not answer a request from one that is failing.
+func isDeclined(err error) bool {
 	return errors.Is(err, errWrongReply) || refusalIn(err).status != 0 && !refusalIn(err).passes()
 }
 
@@ -75,7 +75,7 @@ func (a *Archive) OldVersions(ctx context.Context) (names []string, _ error) {
 				names = append(names, name)
 			}
 		})
-		if listsNoVersions(err) {
+		if isDeclined(err) {
 			return b.unlessUnversioned(ctx, err)
 		}
 		return err
@@ -101,7 +101,7 @@ const usualPage, widePage int32 = 1000, 30_000
 // corrected returns a listing, or that of the versions in its place if it is in doubt. The two are never joined, since they may have reached
 // two buckets. SeaweedFS counts delete markers toward a page's size, and then calls the short page the last. It also goes on listing
 // a deleted object that is from before versioning was turned on.
-func (s *s3) corrected(ctx context.Context, names []string) ([]string, error) {
+func (s *s3) corrected(ctx context.Context, names []string, lastPageAfter string) ([]string, error) {
 	stale := s.listsCovered(names)
 	if s.hidesVersions.Load() {
 		return names, nil
@@ -114,8 +114,8 @@ func (s *s3) corrected(ctx context.Context, names []string) ([]string, error) {
 		})
 		return found, err
 	}
-	switch later, err := objectsAfter(slices.Max(append(slices.Clip(names), ""))); {
-	case listsNoVersions(err):
+	switch later, err := objectsAfter(slices.Max(append(slices.Clip(names), lastPageAfter))); {
+	case isDeclined(err):
 		s.hidesVersions.Store(refusalIn(err).code == "AccessDenied" || refusalIn(err).unsupported())
 		return names, nil
 	case err != nil || len(later) == 0 && !stale:
