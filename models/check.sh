@@ -83,12 +83,10 @@ for flaw in NO_RECORD NO_REPORTS ANY_INDEX ANY_TERM; do
   expect unsafe vouch FLAW=$flaw
 done
 
-expect safe record FLAW=NONE ENTRIES=3 LISTS=0
-for flaw in LATE_RECORD OVERLAP SILENT_HANG NEW_FILE WHOLE_ACK WHOLE_COMMIT SPLIT_TRUST NONE_AGREES NO_NOTE LATE_NOTE EARLY_FILE NOTE_STAYS; do
-  expect unsafe record FLAW=$flaw ENTRIES=3 LISTS=0
+expect safe record FLAW=NONE ENTRIES=4
+for flaw in GOES_ON ONLY_NAMES ONE_SLOT ANY_LOG CLEARS_FIRST NEW_FILE WHOLE_ACK WHOLE_COMMIT SPLIT_TRUST NONE_AGREES EARLY_FILE; do
+  expect unsafe record FLAW=$flaw ENTRIES=4
 done
-expect safe record FLAW=NONE ENTRIES=1 LISTS=2
-expect unsafe record FLAW=SECOND_WRITE ENTRIES=1 LISTS=2
 
 expect safe earlier FLAW=NONE N=3 ENTRIES=4 TERMS=4
 for flaw in NO_BYTES NO_MAJORITY UNCOMPARED ANY_INDEX NO_TAIL; do
@@ -178,6 +176,7 @@ expect safe unsure RULE=CHOSEN "${three[@]}"
 late=(RULE=CHOSEN LATE_SYNC N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
 expect safe unsure "${late[@]}"
 expect unsafe unsure "${late[@]}" SELF_COUNT
+expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=0 REBOOTS=2 IN_ORDER LATE_SYNC REDO
 
 # One server grows to three, and then one disk goes back.
 grows=(RULE=CHOSEN N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0 FIRST=1)

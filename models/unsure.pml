@@ -32,6 +32,7 @@
  * -DVOUCH      with KNOWN, an operator vouches for each server that has lost writes, which then ends its recovery
  *              in spite of them. Disks go back only while the last server has the latest entry, so nothing may be lost
  * -DAT_ONCE    with VOUCH, a rejected rule: a vouch takes effect before the freshest log is copied
+ * -DREDO       a write may be under way in a reboot. The start finishes it from the record, and nobody is told (record.pml)
  * -DONLY_LEADERS  check only that no term has two leaders
  */
 #define CHOSEN    0 /* two rounds of every member; a leader does not answer */
@@ -268,6 +269,10 @@ end:	do
 	/* Rule 1: after a restart with an agreeing witness, a server only loses its office. */
 	:: d_step { me < CANDIDATES && (LEADS(me) || votes[me % CANDIDATES] != 0) -> stepDown(me) }
 	:: d_step { reboots < REBOOTS && (FALLIBLE & BIT(me)) -> reboots++; stepDown(me); setUnsure(me, RULE != TRUSTING) }
+#ifdef REDO
+	:: d_step { reboots < REBOOTS && SURE(me) && log[me] < last[term[me]] ->
+		reboots++; stepDown(me); setUnsure(me, true); sync(me, term[me]) }
+#endif
 	:: atomic { /* the disk goes back to the start of any term, or to an entry before its last */
 		rollbacks < ROLLBACKS && (FALLIBLE & BIT(me)) && term[me] > 0 && MAY_GO_BACK -> rollbacks++;
 #ifdef KNOWN

@@ -106,6 +106,17 @@ func TestAServerStartsWithoutARecordOnlyIfToldTo(t *testing.T) {
 	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_ALONE=true", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0], "XDG_STATE_HOME="+os.DevNull)
 	s.ok("found", "--dir", "data")
 	s.pipe("", "server", "--dir", "data", "--witness-dir", "witness").exits(1, "cannot keep the server's record")
-	s.start("server", "--dir", "data", "--witness-dir", "witness", "--no-record")
-	s.healthy()
+	for range 2 {
+		server := s.start("server", "--dir", "data", "--witness-dir", "witness", "--no-record")
+		s.healthy()
+		s.equal(server.Stop(), nil)
+	}
+
+	// Nothing tells this from an old copy of the folder.
+	s.start("server", "--dir", "data", "--witness-dir", "witness-after-a-reboot", "--no-record")
+	eventually(t, "the status to ask for a vouch", func() bool {
+		status := s.pipe("", "status")
+		<-status.Done()
+		return strings.Contains(status.stdout.String(), "its witness and its record are both gone")
+	})
 }

@@ -101,7 +101,7 @@ type serverCmd struct {
 	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
 	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
 	WitnessDir string `file:"" env:"DRIFTPROOF_WITNESS_DIR" placeholder:"DIR" help:"A folder in memory (tmpfs) that outlives the process. The default is under /dev/shm."`
-	NoRecord   bool   `env:"DRIFTPROOF_NO_RECORD" help:"Keep no record. If all data folders are then put back from copies, the cluster may use numbers again."`
+	NoRecord   bool   `env:"DRIFTPROOF_NO_RECORD" help:"Keep no record. After a reboot the server then counts as having lost writes, so a majority of such servers needs a vouch."`
 }
 
 func (serverCmd) Help() string {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/user"
 	"path/filepath"
@@ -49,10 +50,10 @@ func (f recordFlag) recordFolder(cluster string, node folderFlags) (string, erro
 	return server.RecordFolder(root, cluster, node.ID, node.Dir)
 }
 
-// openRecord makes the folder. It returns nil if the operator wants none.
+// openRecord makes the folder. If the operator wants none, the record ends with the process, so a start with no witness misses it.
 func (c serverCmd) openRecord() (disk.FS, error) {
 	if c.NoRecord {
-		return nil, nil
+		return disk.NewMem(rand.New(rand.NewPCG(0, 0))), nil
 	}
 	dir, err := c.recordFolder(c.Cluster, c.folderFlags)
 	if err == nil {
@@ -63,7 +64,7 @@ func (c serverCmd) openRecord() (disk.FS, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot keep the server's record, which guards against an old disk: %w. "+
-			"Give --record-dir a lasting folder on another disk than --dir, or give --no-record if the data folder is never put back from a copy", err)
+			"Give --record-dir a lasting folder on another disk than --dir, or give --no-record and vouch for the servers whenever most of them have rebooted", err)
 	}
 	return disk.Dir(dir), nil
 }

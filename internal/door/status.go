@@ -143,7 +143,7 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 			voters++
 			if leader != nil && views[i].GetLeader() == status.GetLeader() && m.GetRole() != "unsure" {
 				// A server whose disk hangs still answers heartbeats, but helps to commit nothing.
-				if behindLeader++; m.GetProblem() != sets.DiskHangs && problemInSets(status.GetSets(), m.GetMember().GetId()) != sets.DiskHangs {
+				if behindLeader++; !sets.SaysHung(m.GetProblem()) && !sets.SaysHung(problemInSets(status.GetSets(), m.GetMember().GetId())) {
 					writing++
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
@@ -104,21 +105,36 @@ func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
 	})
 }
 
-// Release 0.6.0 kept a record too, but left no note of that in the data folder.
 func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
-	eachKept(t, []string{"v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
 		c.newRecords = true
 		c.revive(true)
 		c.check(c.startAll())
-		admin, leads := c.door(0, c.Admin).Admin(), false
-		c.until("there is a leader, or the servers wait", func() bool {
+		admin := c.door(0, c.Admin).Admin()
+		c.until("the servers wait", func() bool {
 			status, _ := admin.Status(c.ctx)
-			leads = status.Leader != 0
-			return leads || strings.Contains(fmt.Sprint(status.Reasons), "vouch for the disks that went back")
+			if status.Leader != 0 {
+				c.t.Fatal("the servers have a leader")
+			}
+			return strings.Contains(fmt.Sprint(status.Reasons), "vouch for the disks that went back")
 		})
-		if hadNoRecord := strings.Contains(c.t.Name(), "v5"); leads != hadNoRecord {
-			c.t.Errorf("the servers have a leader: %v", leads)
+		for i := range c.Doors {
+			options := driftproof.VouchOptions{KeepAllKeys: true, KeepRetention: true, LongestLease: new(time.Duration(0))}
+			c.until("a vouch is taken", func() bool { return c.door(i, c.Admin).Admin().VouchWith(c.ctx, uint64(i+1), options) == nil })
 		}
+		c.until("the cluster is healthy", func() bool {
+			status, err := admin.Status(c.ctx)
+			return err == nil && status.Health == driftproof.Healthy
+		})
+		c.wantEvents(c.door(0, c.Admin))
+	})
+}
+
+func TestAnUpgradeThatKeepsTheWitnessesNeedsNoRecord(t *testing.T) {
+	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+		c.newRecords = true
+		c.check(c.startAll())
+		c.wantWhole()
 	})
 }
 

@@ -26,7 +26,7 @@ type Config struct {
 	Storage    storage.Options
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
-	// Record is the server's RecordFolder, which must exist. With nil it keeps none.
+	// Record is the server's RecordFolder, which must exist. Only a cluster for tests may have nil, since nothing then tells an old data folder from a power cut.
 	Record     disk.FS
 	Limits     replica.Limits
 	OutageKeys replica.OutageKeys

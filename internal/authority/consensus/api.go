@@ -67,6 +67,8 @@ type Status struct {
 	SavedCommit uint64
 	// StuckFor is how long the log's present write has taken, once that is unusually long.
 	StuckFor time.Duration
+	// StuckOnRecord says that it waits for the record, and Problem why.
+	StuckOnRecord bool
 	// Problem says what is wrong or what the server waits for. It is empty if all is well.
 	Problem string
 	// Match holds, on the leader, the last index that each member is known to have synced.

@@ -5,25 +5,32 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
-	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// Disk does a Core's jobs on the log and the witness. Its methods are synchronous, and different
+// Disk does a Core's jobs on the log, the witness and the record. Its methods are synchronous, and different
 // ones may run at the same time.
 type Disk struct {
 	log     *wal.Log
 	witness *witness
-	record  disk.FS
 	acked   ackedFile
-	note    recordNote
-	// patience, if set, does the writes of the members, and gives up on one that hangs.
-	patience func(write func() error) error
-	written  []wal.Entry // Write's buffer
-	applied  []Entry     // Apply's buffer
+	// version returns the cluster's.
+	version func() uint8
+
+	// writing keeps an erasure of the record out of a Write, and guards the next two.
+	writing sync.Mutex
+	// last is the log as the record last had to learn of it in this run, or nil.
+	last *witnessRecord
+	// cramped says that the last write did not fit the disk.
+	cramped bool
+
+	written []wal.Entry // Write's buffer
+	applied []Entry     // Apply's buffer
 }
 
 // errReplaced means that an entry has left the log since it was asked for.
@@ -31,6 +38,8 @@ var errReplaced = errors.New("the entry is no longer in the log")
 
 // Write does a Write. After a full disk, the Core hands out the same job again.
 func (d *Disk) Write(w *Write) error {
+	d.writing.Lock()
+	defer d.writing.Unlock()
 	if w.discard != nil {
 		_ = w.discard.Discard() // the next start removes it anyway
 		w.discard = nil
@@ -54,9 +63,10 @@ func (d *Disk) Write(w *Write) error {
 	if err := d.log.Repair(d.convert(w.repairs)); err != nil {
 		return d.check(err)
 	}
+	p := &recordJob{members: w.members, clears: d.last == nil}
 	if w.save {
-		if err := d.log.Save(w.state, d.convert(w.entries)); err != nil {
-			return d.check(err)
+		if err := d.save(w, p); err != nil {
+			return err
 		}
 	}
 	w.read, _ = d.load(w.read) // a failure shows as damage
@@ -64,8 +74,8 @@ func (d *Disk) Write(w *Write) error {
 		w.damage = d.log.Damage()
 	}
 	if w.forgets && !w.witnessed {
-		d.acked.latest.Store(new(witnessRecord))
-		return d.witness.forget()
+		d.last = new(witnessRecord)
+		return errors.Join(d.witness.forget(), d.acked.clear(d.last))
 	}
 	if !w.save || !w.witnessed {
 		return nil
@@ -75,12 +85,38 @@ func (d *Disk) Write(w *Write) error {
 			return d.check(err)
 		}
 	}
-	if w.members != nil {
-		w.recordErr = d.recordMembers(w.members)
+	d.last = new(describe(d.log, w.history))
+	if err := d.witness.record(*d.last); err != nil {
+		return err
+	} else if err := d.acked.finish(p, d.last); err != nil {
+		return err
 	}
-	acked := describe(d.log, w.history)
-	d.acked.latest.Store(&acked)
-	return d.witness.record(acked)
+	w.recordErr = p.membersErr
+	return nil
+}
+
+// save writes the log, and has the record take a plain write meanwhile.
+func (d *Disk) save(w *Write, p *recordJob) error {
+	if p.ahead = d.plain(w); p.ahead != nil {
+		d.acked.begin(p)
+	}
+	err := d.check(d.log.Save(w.state, d.convert(w.entries)))
+	if d.cramped = errors.Is(err, syscall.ENOSPC); d.cramped && p.ahead != nil { // a start on this disk could not add the entries either
+		return errors.Join(err, d.acked.clear(d.last))
+	}
+	return err
+}
+
+// eraseRecord leaves no entry in the record.
+func (d *Disk) eraseRecord() error {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	if d.last != nil {
+		return d.acked.clear(d.last)
+	} else if d.acked.folder != nil { // the first write of a run does it
+		return errors.New("the server has yet to write its record")
+	}
+	return nil
 }
 
 func (d *Disk) convert(entries []*raftpb.Entry) []wal.Entry {
@@ -219,8 +255,15 @@ func (d *Disk) Maintain() error { return d.check(d.log.Maintain()) }
 
 // Close closes the files.
 func (d *Disk) Close() error {
-	d.acked.close()
+	d.closeRecord()
 	return d.closeLog()
+}
+
+func (d *Disk) closeRecord() {
+	d.writing.Lock()
+	last := d.last
+	d.writing.Unlock()
+	d.acked.close(last)
 }
 
 func (d *Disk) closeLog() error { return errors.Join(d.log.Close(), d.witness.close()) }

@@ -17,5 +17,10 @@ func (n *Node) DropThrough(index uint64) (gone, needsSnapshot bool) {
 	return gone, needsSnapshot
 }
 
-// RewriteLog moves the log to new files, so that the disk keeps nothing of the entries that it has dropped.
-func (n *Node) RewriteLog(ctx context.Context) error { return n.disk.check(n.disk.log.Rewrite(ctx)) }
+// RewriteLog moves the log to new files and clears the record, so that the disks keep nothing of the entries that it has dropped.
+func (n *Node) RewriteLog(ctx context.Context) error {
+	if err := n.disk.eraseRecord(); err != nil {
+		return err
+	}
+	return n.disk.check(n.disk.log.Rewrite(ctx))
+}

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/metrics"
@@ -43,7 +42,6 @@ type Node struct {
 	keepers sync.WaitGroup // the goroutines that use the record, which may hang
 
 	ticks, maintenance, ackedChanged wake.Bell
-	recording                        atomic.Bool // the members are being written to the record
 
 	mu       sync.Mutex
 	core     *Core
@@ -82,12 +80,12 @@ func Start(cfg Config) (*Node, error) {
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
 		ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record, Nonce: rand.Uint64() | 1,
-		Proposer: cfg.App, Logger: cfg.Logger, Limits: cfg.Limits, Version: cfg.Net.Versions().Known(),
+		Proposer: cfg.App, Logger: cfg.Logger, Limits: cfg.Limits, Version: cfg.Net.Versions().Current,
 	})
 	if err != nil {
 		return nil, err
 	}
-	n.disk.patience = n.unlessHung
+	n.disk.acked.post, n.disk.acked.await = n.ackedChanged.Ring, n.awaitAcked
 	n.core.upgrading = true // until the first tick
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.stop = sync.OnceValue(n.shutDown)
@@ -210,9 +208,6 @@ func (n *Node) tick(struct{}) {
 func (n *Node) write(job *Write) {
 	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
-	if err == nil {
-		err = n.awaitAcked()
-	}
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
 	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {

@@ -17,7 +17,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Found writes a new cluster's first snapshot, at an index of at least 1, into an empty folder.
@@ -53,8 +52,8 @@ type CoreConfig struct {
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
 	Record      disk.FS
-	// Version is the cluster version that the data folder has.
-	Version uint8
+	// Version returns the cluster's version, which decides what the record takes.
+	Version func() uint8
 	// Nonce is a random number, new for each start and not zero.
 	Nonce    uint64
 	Proposer Proposer
@@ -80,14 +79,18 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, w.file.Close())
 	}
-	d := &Disk{log: l, witness: w, record: cfg.Record, acked: ackedFile{folder: cfg.Record}, note: recordNote{data: cfg.FS}}
+	d := &Disk{log: l, witness: w, version: cfg.Version}
+	d.acked.keepIn(cfg.Record)
 	c := newCore(cfg)
-	if err = c.recover(l); err == nil {
-		d.note.implied = cfg.Version == version.V6 && c.log.last().term > foundingTerm
+	acked, err := d.openAcked(record)
+	if err == nil {
+		err = c.recover(l)
+	}
+	if err == nil {
 		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {
-		err = c.record.open(c, cfg.Record, &d.note, l.Mark())
+		err = c.record.open(c, cfg.Record, acked, l.Mark())
 		c.trust.forgetAcceptedLoss(c)
 	}
 	if err == nil {

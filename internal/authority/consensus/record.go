@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -26,9 +25,9 @@ const (
 	recordName    = "members"
 	recordVersion = 1
 	recordHeader  = 5
-	// recordRetry is the pause after a write of the record has failed. The server goes on meanwhile.
+	// recordRetry is the pause after a write of the members has failed. The server goes on meanwhile.
 	recordRetry = 10 * time.Second
-	// recordHungAfter is how long the log waits for a write of the record.
+	// recordHungAfter is how long a write of the record may take before the status names it, and how long a stop waits for it.
 	recordHungAfter = 5 * time.Second
 )
 
@@ -77,43 +76,30 @@ func writeRecord(folder disk.FS, members *pb.Membership) error {
 	})
 }
 
-func (d *Disk) recordMembers(members *pb.Membership) error {
-	write := func() error { return writeRecord(d.record, members) }
-	if d.patience == nil {
-		return write()
-	}
-	return d.patience(write)
+// ackedAtStart is how far the record says that the log had come.
+type ackedAtStart struct {
+	*witnessRecord // nil if it does not say
+	unread         error
 }
 
-// unlessHung does a write of the record, and fails if that hangs, or the last one still does.
-func (n *Node) unlessHung(write func() error) error {
-	if !n.recording.CompareAndSwap(false, true) {
-		return errRecordHung
+// openAcked also has the log finish a write that only the record has.
+func (d *Disk) openAcked(witnessed *witnessRecord) (acked ackedAtStart, err error) {
+	if d.acked.folder == nil {
+		return acked, nil
 	}
-	ctx, cancel := clock.WithTimeout(n.ctx, n.config.Clock, recordHungAfter)
-	defer cancel()
-	written := make(chan error, 1)
-	n.keepers.Go(func() {
-		err := write()
-		n.recording.Store(false)
-		written <- err
-	})
-	select {
-	case err := <-written:
-		return err
-	case <-ctx.Done():
-		return errRecordHung
+	var later *redo
+	if acked.witnessRecord, later, acked.unread = readAcked(d.acked.folder); later != nil {
+		acked.witnessRecord, err = d.finishWrite(later, witnessed)
 	}
+	return acked, err
 }
 
 // open reads the record, and notes in the Core what it proves that a disk in doubt has lost. A read that fails proves
 // nothing either way, so a server in doubt then does not start.
-func (r *record) open(c *Core, folder disk.FS, note *recordNote, mark wal.Mark) (err error) {
+func (r *record) open(c *Core, folder disk.FS, acked ackedAtStart, mark wal.Mark) (err error) {
 	r.unkept = map[string]error{}
 	if r.kept = folder != nil; !r.kept {
 		return nil
-	} else if err := note.read(); err != nil {
-		return fmt.Errorf("listing the data folder: %w", err)
 	}
 	if r.members, err = readRecord(folder); err != nil {
 		if c.trust.doubt != "" && !errors.Is(err, wire.ErrGarbled) {
@@ -126,14 +112,10 @@ func (r *record) open(c *Core, folder disk.FS, note *recordNote, mark wal.Mark) 
 		r.checkMembers(c, mark)
 	}
 	if c.trust.doubt != "" && c.trust.witnessed == (extent{}) {
-		acked, err := readAcked(folder)
-		if err != nil {
-			return unreadRecord(err)
+		if acked.unread != nil {
+			return unreadRecord(acked.unread)
 		}
-		r.checkAcked(c, acked, mark)
-		if doubt := note.doubt(acked); doubt != "" && !c.state.Lost {
-			c.trust.doubt, c.trust.unrecorded = doubt, true
-		}
+		r.checkAcked(c, acked.witnessRecord, mark)
 	}
 	return nil
 }
@@ -144,6 +126,9 @@ func unreadRecord(err error) error {
 
 // checkAcked stands in for a witness that is gone.
 func (r *record) checkAcked(c *Core, acked *witnessRecord, mark wal.Mark) {
+	if acked == nil && !c.state.Lost && c.log.last().term > foundingTerm {
+		c.trust.doubt, c.trust.unrecorded = "its witness and its record are both gone, as on a new machine with a copy of the data folder", true
+	}
 	if acked == nil || acked.Run == 0 || acked.agrees(mark) || acked.isMetBy(&c.log) {
 		return
 	}
@@ -206,13 +191,20 @@ func describePart(what string) string {
 	return "its record of " + what
 }
 
+// holdsUp reports whether the log's writes wait for the record.
+func (r *record) holdsUp() bool { return r.unkept[logProgress] != nil }
+
 func (r *record) problem() string {
 	what, failure := "the members", r.failure
 	if len(r.unkept) > 0 {
 		what = slices.Min(slices.Collect(maps.Keys(r.unkept)))
 		failure = r.unkept[what]
 	}
-	if failure == nil {
+	switch {
+	case r.holdsUp():
+		return fmt.Sprintf("it cannot write its record, and acknowledges nothing until it can: %v: mend that disk, or restart the server with another record_dir",
+			r.unkept[logProgress])
+	case failure == nil:
 		return ""
 	}
 	return fmt.Sprintf("it cannot write %s, which guards against an old disk: %v", describePart(what), failure)

@@ -6,80 +6,145 @@ import (
 	"errors"
 	"io/fs"
 	"sync/atomic"
+	"syscall"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
-// A reboot takes the witness away, and an old image of the data folder then looks like a power cut. So the record has a copy of
-// the witness, which is synced after each write of the log, and before the server acknowledges that. A server goes on without
-// a record that fails or hangs (record_note.go), and the copy can show that a disk has lost writes, but never that it is current.
-// See journal/witness-in-the-record.md.
+// A reboot takes the witness away, and an old image of the data folder then looks like a power cut. So a server acknowledges
+// nothing that its record lacks, however long that takes. This file begins with a copy of the witness, and then has the slots of
+// record_redo.go. It can show that a disk has lost writes, but never that it is current. See models/record.pml.
 const ackedName = "acknowledged"
 
-// ackedFile is that copy. It has a goroutine of its own, so that the log's can stop waiting for it.
+// recordJob is what the record must learn of one write of the log.
+type recordJob struct {
+	// ahead, if set, can be saved before the log has finished. done is the log once it has.
+	ahead *redo
+	done  atomic.Pointer[witnessRecord]
+	// clears asks for the slots to be emptied.
+	clears bool
+	// members, if set, are tried once, with the outcome in membersErr.
+	members    *pb.Membership
+	membersErr error
+}
+
+// ackedFile is that file. A Node gives it a goroutine of its own, so that both disks work at once, and one that hangs delays no stop.
 type ackedFile struct {
 	folder        disk.FS // nil if the server keeps no record
-	file          disk.File
-	made          bool // the file has been open in this run
-	latest, saved atomic.Pointer[witnessRecord]
-	// failing is set only while the status says so.
-	failing atomic.Bool
-	// unchecked asks whether the open file still has its name. A write succeeds though it was deleted, or a mount hides it.
+	wanted, saved atomic.Pointer[recordJob]
+	// post has update called, and await returns once that has saved what is wanted.
+	post  func()
+	await func() error
+	// unchecked asks whether the name now leads to another file, as after a mount.
 	unchecked atomic.Bool
-	// tried fires when saved or failing may have changed.
+	// tried fires when saved may have changed.
 	tried wake.Signal
+
+	// The rest belongs to update.
+	file disk.File
+	made bool // the file has been open in this run
+	// head is how the last write of the open file began, at headAt.
+	head   []byte
+	headAt int64
+	slot   int64
+	buffer []byte
 }
 
-// readAcked returns nil if the record has no sound copy of the witness. That of a halted server is zero.
-func readAcked(folder disk.FS) (*witnessRecord, error) {
-	b, err := disk.ReadFile(folder, ackedName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return parseWitness(b), nil
+// keepIn has the caller's goroutine do the work.
+func (a *ackedFile) keepIn(folder disk.FS) {
+	a.folder, a.post, a.await = folder, func() { _ = a.update() }, a.update
 }
 
-func (a *ackedFile) isBehind() bool { return a.folder != nil && a.saved.Load() != a.latest.Load() }
+func (a *ackedFile) isBehind() bool { return a.folder != nil && a.saved.Load() != a.wanted.Load() }
 
-// update saves the copy, unless it is known to be current.
-func (a *ackedFile) update() error {
-	if a.unchecked.Swap(false) && a.file != nil {
-		if b, _ := disk.ReadFile(a.folder, ackedName); !bytes.HasPrefix(b, a.saved.Load().code()) {
-			a.drop()
-		}
-	}
-	if a.latest.Load() == nil || a.file != nil && !a.isBehind() && !a.failing.Load() {
+// begin starts on a write that the log is about to do.
+func (a *ackedFile) begin(p *recordJob) {
+	a.wanted.Store(p)
+	a.post()
+}
+
+// finish returns once the record knows that the log has come so far.
+func (a *ackedFile) finish(p *recordJob, log *witnessRecord) error {
+	p.done.Store(log)
+	if a.wanted.Store(p); !a.isBehind() {
 		return nil
 	}
-	return a.save()
+	return a.await()
+}
+
+// clear leaves no entry in the record.
+func (a *ackedFile) clear(log *witnessRecord) error { return a.finish(&recordJob{clears: true}, log) }
+
+// update saves what is wanted, unless the file is known to have it.
+func (a *ackedFile) update() error {
+	if a.unchecked.Swap(false) && a.file != nil && a.isReplaced() {
+		a.drop()
+	}
+	p := a.wanted.Load()
+	if p == nil || a.file != nil && p == a.saved.Load() {
+		return nil
+	} else if p.members != nil {
+		p.members, p.membersErr = nil, writeRecord(a.folder, p.members)
+	}
+	if err := a.open(); err != nil {
+		return err
+	}
+	var err error
+	if done := p.done.Load(); done != nil {
+		err = a.saveCopy(done, p.clears)
+	} else if err = a.saveRedo(p.ahead); errors.Is(err, syscall.ENOSPC) {
+		return nil // the copy needs no new block, and follows once the log has finished
+	}
+	if err != nil {
+		a.drop() // its disk may be mounted anew
+		return err
+	}
+	a.saved.Store(p)
+	return nil
+}
+
+// isReplaced is false for a file that has only lost its name. That stays current, and the next start either finds it or misses it.
+func (a *ackedFile) isReplaced() bool {
+	named, err := a.folder.Open(ackedName)
+	if err != nil {
+		return false
+	}
+	defer named.Close()
+	head := make([]byte, len(a.head))
+	n, _ := named.ReadAt(head, a.headAt)
+	return !bytes.Equal(head[:n], a.head)
+}
+
+func (a *ackedFile) write(b []byte, at int64) error {
+	_, err := a.file.WriteAt(b, at)
+	if err = cmp.Or(err, a.file.Sync()); err == nil {
+		a.head, a.headAt = append(a.head[:0], b[:min(len(b), codedWitness)]...), at
+	}
+	return err
+}
+
+// saveCopy empties the slots only once the copy is safe, since until then they may be all that tells of the last writes.
+func (a *ackedFile) saveCopy(log *witnessRecord, clears bool) error {
+	if err := a.write(log.code(), 0); err != nil || !clears {
+		return err
+	}
+	if size, err := a.file.Size(); err != nil || size <= codedWitness {
+		return err
+	}
+	return cmp.Or(a.file.Truncate(codedWitness), a.file.Sync())
 }
 
 func (a *ackedFile) drop() {
 	_ = a.file.Close()
-	a.file = nil
-}
-
-func (a *ackedFile) save() error {
-	if a.file == nil {
-		if err := a.open(); err != nil {
-			return err
-		}
-	}
-	latest := a.latest.Load()
-	_, err := a.file.WriteAt(latest.code(), 0)
-	if err = cmp.Or(err, a.file.Sync()); err != nil {
-		a.drop() // its disk may be mounted anew
-		return err
-	}
-	a.saved.Store(latest)
-	return nil
+	a.file, a.head = nil, nil
 }
 
 func (a *ackedFile) open() error {
-	if a.made { // a new file might lie in a bare mount point, where the disk's return would hide it
+	if a.file != nil {
+		return nil
+	} else if a.made { // a new file might lie in a bare mount point, where the disk's return would hide it
 		file, err := a.folder.Open(ackedName)
 		if err == nil {
 			a.file = file
@@ -96,29 +161,27 @@ func (a *ackedFile) open() error {
 	return nil
 }
 
-// close saves the last word. The server has done without the copy whenever that failed, and so it does here.
-func (a *ackedFile) close() {
-	if a.isBehind() {
-		_ = a.save()
+// close leaves only a copy of the witness, if there is one and that can be done. All that was acknowledged is saved anyway.
+func (a *ackedFile) close(log *witnessRecord) {
+	if a.folder != nil && log != nil && a.open() == nil {
+		_ = a.saveCopy(log, true)
 	}
 	if a.file != nil {
-		_ = a.file.Close()
+		a.drop()
 	}
 }
 
-// awaitAcked returns once the record knows of the log's last write, or the status and the data folder say that it cannot be kept.
-func (n *Node) awaitAcked() error {
-	a := &n.disk.acked
-	if !a.isBehind() {
-		return n.disk.noteRecord()
+// readAcked returns the copy of the witness, or nil if there is no sound one. That of a halted server is zero. It also returns any later write.
+func readAcked(folder disk.FS) (*witnessRecord, *redo, error) {
+	b, err := disk.ReadFile(folder, ackedName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, err
 	}
-	n.ackedChanged.Ring()
-	for tried := a.tried.Wait(); a.isBehind() && !a.failing.Load(); tried = a.tried.Wait() {
-		select {
-		case <-tried:
-		case <-n.ctx.Done():
-			return errStopped
-		}
+	copied := parseWitness(b)
+	if copied == nil {
+		return nil, nil, nil
 	}
-	return n.disk.noteRecord()
+	return copied, latestRedo(b, copied), nil
 }

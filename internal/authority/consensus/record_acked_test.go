@@ -11,10 +11,17 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
+func ackedIn(t *testing.T, folder disk.FS) *ackedFile {
+	a := new(ackedFile)
+	a.keepIn(folder)
+	t.Cleanup(func() { a.close(nil) })
+	return a
+}
+
+func (a *ackedFile) save() error { return a.finish(new(recordJob), new(witnessRecord)) }
+
 func TestTheRecordIsOpenedAgainAfterAFailure(t *testing.T) {
-	a := &ackedFile{folder: disk.Dir(t.TempDir())}
-	defer a.close()
-	a.latest.Store(new(witnessRecord))
+	a := ackedIn(t, disk.Dir(t.TempDir()))
 	if err := a.save(); err != nil {
 		t.Fatal(err)
 	} else if errors.Join(a.file.Close(), a.save()) == nil {
@@ -26,9 +33,7 @@ func TestTheRecordIsOpenedAgainAfterAFailure(t *testing.T) {
 }
 
 func TestAFailedRecordIsNotBegunAgainInItsBareMountPoint(t *testing.T) {
-	a := &ackedFile{folder: disk.Dir(t.TempDir())}
-	defer a.close()
-	a.latest.Store(new(witnessRecord))
+	a := ackedIn(t, disk.Dir(t.TempDir()))
 	if err := errors.Join(a.save(), a.file.Close()); err != nil {
 		t.Fatal(err)
 	}
@@ -46,29 +51,24 @@ func TestAFailedRecordIsNotBegunAgainInItsBareMountPoint(t *testing.T) {
 
 func TestARecordThatWasMovedIsKeptUnderItsName(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "record")
-	a := &ackedFile{folder: disk.Dir(dir)}
-	defer a.close()
-	a.latest.Store(new(witnessRecord))
-	if err := errors.Join(os.Mkdir(dir, 0o700), a.update(), os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old"))); err != nil {
+	a := ackedIn(t, disk.Dir(dir))
+	if err := errors.Join(os.Mkdir(dir, 0o700), a.save(), os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old"))); err != nil {
 		t.Fatal(err)
 	}
 	latest := &witnessRecord{Mark: wal.Mark{Run: 1, Writes: 7}}
-	a.latest.Store(latest)
-	err := a.update()
+	err := a.finish(new(recordJob), latest)
 	a.unchecked.Store(true)
 	if err := errors.Join(err, a.update()); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := readAcked(a.folder); err != nil || got == nil || got.Mark != latest.Mark {
+	if got, _, err := readAcked(a.folder); err != nil || got == nil || got.Mark != latest.Mark {
 		t.Errorf("the folder has %+v, %v", got, err)
 	}
 }
 
 func TestAServerNeverMakesItsRecordsFolder(t *testing.T) {
 	folder := disk.Dir(filepath.Join(t.TempDir(), "unmounted"))
-	a := &ackedFile{folder: folder}
-	defer a.close()
-	a.latest.Store(new(witnessRecord))
+	a := ackedIn(t, folder)
 	if a.save() == nil || writeRecord(folder, new(pb.Membership)) == nil {
 		t.Error("the record was written under a bare mount point")
 	}

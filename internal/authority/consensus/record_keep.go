@@ -26,21 +26,14 @@ const (
 	checkRecordEvery = time.Second
 	// wholeRecord sorts first among the parts that fail, since it is the cause of the others.
 	wholeRecord  = ""
+	logProgress  = "the log's progress"
 	recordRemedy = "bring the folder back, or restart the server to begin a new record"
 )
 
 // Keep calls save, in a goroutine of its own, whenever due rings. While that fails or hangs, the status says so, and
 // names the part of the record by what. Call it before Stop.
 func (n *Node) Keep(what string, due wake.Bell, save func() error) {
-	n.keep(what, due, save, func(error) {})
-}
-
-// keep also tells of each outcome that may change the status, under n.mu.
-func (n *Node) keep(what string, due wake.Bell, save func() error, tell func(error)) {
-	report := func(failure error) {
-		n.core.record.note(n.core, what, failure)
-		tell(failure)
-	}
+	report := func(failure error) { n.core.record.note(n.core, what, failure) }
 	n.keepers.Go(func() { consume(n.ctx, due, func(struct{}) { n.persist(save, report) }) })
 }
 
@@ -71,18 +64,29 @@ func (n *Node) persist(save func() error, report func(error)) {
 	}
 }
 
-// keepRecord keeps the copy of the witness, and watches the folder.
+// awaitAcked returns once the record knows of the log's last write.
+func (n *Node) awaitAcked() error {
+	a := &n.disk.acked
+	n.ackedChanged.Ring()
+	for tried := a.tried.Wait(); a.isBehind(); tried = a.tried.Wait() {
+		select {
+		case <-tried:
+		case <-n.ctx.Done():
+			return errStopped
+		}
+	}
+	return nil
+}
+
+// keepRecord keeps the log's progress, and watches the folder.
 func (n *Node) keepRecord() {
 	a := &n.disk.acked
 	if a.folder == nil {
 		return
 	}
-	n.keep("the log's progress", n.ackedChanged, func() error {
+	n.Keep(logProgress, n.ackedChanged, func() error {
 		defer a.tried.Fire()
 		return a.update()
-	}, func(failure error) {
-		a.failing.Store(failure != nil)
-		a.tried.Fire()
 	})
 	files, checkDue := recordFiles{folder: a.folder}, wake.NewBell()
 	n.Keep(wholeRecord, checkDue, files.check)
@@ -124,7 +128,7 @@ func (n *Node) closeRecord() {
 	go func() {
 		defer closed()
 		n.keepers.Wait()
-		n.disk.acked.close()
+		n.disk.closeRecord()
 	}()
 	<-ctx.Done()
 }

@@ -168,13 +168,13 @@ type unwritable struct {
 }
 
 func (u *unwritable) Create(name string) (disk.File, error) {
-	if u.err != nil {
+	if u.err != nil && name != ackedName {
 		return nil, u.err
 	}
 	return u.FS.Create(name)
 }
 
-func TestServerGoesOnAndSaysSoWhileItCannotWriteItsRecord(t *testing.T) {
+func TestServerGoesOnAndSaysSoWhileItCannotRecordTheMembers(t *testing.T) {
 	w := foundWorld(t, 1, 1)
 	s, folder := w.servers[1], &unwritable{disk.NewMem(w.rand), syscall.ENOSPC}
 	s.kill()

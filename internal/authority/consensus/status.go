@@ -43,7 +43,7 @@ func (c *Core) Status() Status {
 	s := Status{View: c.View(), Role: "follower", Last: c.log.last().index, Commit: c.state.Commit, Applied: c.applier.applied,
 		SavedCommit: c.writer.saved.Commit, Problem: c.problem()}
 	if c.writer.stuck(c) {
-		s.StuckFor = c.time.since(c.writer.startedAt)
+		s.StuckFor, s.StuckOnRecord = c.time.since(c.writer.startedAt), c.record.holdsUp()
 	}
 	switch self := find(c.members.GetMembers(), c.id); {
 	case c.leading():
@@ -72,6 +72,8 @@ func (c *Core) problem() string {
 		return c.earlier.problem(c)
 	case c.strangers.ahead != 0:
 		return c.strangers.problem(c)
+	case c.record.holdsUp():
+		return c.record.problem()
 	case c.writer.full != nil:
 		return "its disk is full: it writes again as soon as there is space"
 	case c.writer.stuck(c):

@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A world runs Cores in one goroutine, a millisecond of made-up time at a step. It fails the test
@@ -45,7 +46,8 @@ type world struct {
 	snapshotEvery uint64
 	settings      Settings // with a drift bound, servers tell each other how far they have applied
 	upgrading     bool     // servers start as at version 3
-	haltAt        uint64   // the entry that halts the cluster, or 0
+	version       uint8
+	haltAt        uint64 // the entry that halts the cluster, or 0
 
 	history   map[uint64]uint32 // the digest of the log through each index
 	committed uint64
@@ -108,7 +110,7 @@ func newWorld(t *testing.T, size int, seed uint64) *world {
 func foundWorld(t *testing.T, size int, seed uint64) *world {
 	t.Helper()
 	w := &world{
-		t: t, rand: rand.New(rand.NewPCG(seed, 0)), servers: []*server{nil}, load: 1, entryBytes: 100,
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), servers: []*server{nil}, load: 1, entryBytes: 100, version: version.Newest,
 		limits:  Limits{TailBytes: 8 << 10, KeepBytes: 64 << 10, SegmentBytes: 64 << 10},
 		history: map[uint64]uint32{1: 0}, leaders: map[uint64]uint64{},
 	}
@@ -254,9 +256,7 @@ func (s *server) step() {
 	if job := s.write; job != nil && w.now >= s.writeAt+s.syncTime {
 		s.write = nil
 		s.core.Written(job, s.disk.Write(job))
-		if _ = s.disk.Maintain(); s.disk.acked.isBehind() {
-			_ = s.disk.acked.save()
-		}
+		_ = s.disk.Maintain()
 	}
 	if job := s.fetch; job != nil && w.now >= s.fetchAt {
 		s.stepFetch(job)
@@ -394,7 +394,7 @@ func (s *server) start() {
 	var err error
 	s.core, s.disk, err = Open(CoreConfig{
 		ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Record: s.record, Nonce: w.rand.Uint64() | 1,
-		Proposer: s, Limits: w.limits, Logger: logger.With("server", s.id),
+		Version: func() uint8 { return w.version }, Proposer: s, Limits: w.limits, Logger: logger.With("server", s.id),
 	})
 	if errors.Is(err, syscall.EIO) && s.syncFails {
 		s.syncFails = false
@@ -425,6 +425,9 @@ func (s *server) kill() {
 func (s *server) losePower() {
 	s.vanish()
 	s.fs.Crash()
+	if record, ok := s.record.(*disk.Mem); ok {
+		record.Crash()
+	}
 	s.witness = disk.NewMem(s.w.rand)
 }
 

@@ -84,7 +84,9 @@ func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) strin
 	if r.diskFull() {
 		return monitor.SpaceProblem(stored.Problem)
 	}
-	if node.StuckFor > sets.DiskHangsAfter {
+	if node.StuckFor > sets.DiskHangsAfter && node.StuckOnRecord {
+		return sets.DiskHangs + ": " + node.Problem
+	} else if node.StuckFor > sets.DiskHangsAfter {
 		return sets.DiskHangs
 	}
 	if node.Leader == 0 && node.Problem != "" && r.checkVersion() != nil {

@@ -22,6 +22,8 @@ type drive struct {
 	failing      float64
 	// refuses, if set, fails every call for a file whose name begins with it.
 	refuses string
+	// stalls, if set, hangs every sync of such a file.
+	stalls string
 	// hung has every call wait. It is set by the call that springs the trap, if there is one.
 	hung bool
 	trap *trap
@@ -82,7 +84,8 @@ func (m mount) enter(a access, name string) error {
 		d.hung = t.passes <= 0
 		t.passes--
 	}
-	for ; delay > 0 || d.hung && !m.p.dead; delay = 0 {
+	stalled := func() bool { return d.hung || a == syncing && d.stalls != "" && strings.HasPrefix(name, d.stalls) }
+	for ; delay > 0 || stalled() && !m.p.dead; delay = 0 {
 		w.mu.Unlock()
 		w.sleep(cmp.Or(delay, time.Second))
 		w.mu.Lock()

@@ -45,7 +45,9 @@ func (w *world) eraseAndSearch(d dice, c *driftproof.Client) (erased map[string]
 	w.locked(func() {
 		disks["the archive"] = w.archive.Clone()
 		for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
-			disks[n.name] = n.data.Clone()
+			if disks[n.name] = n.data.Clone(); n.record != nil {
+				disks["the record of "+n.name] = n.record.Clone()
+			}
 		}
 	})
 	for owner, mem := range disks {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const halted = "has seen a commit"
@@ -87,26 +88,12 @@ func TestTheRecordsKnowOfACommitAsSoonAsItIsConfirmed(t *testing.T) {
 		putBack := w.imageServers(false)
 		w.must(admin.PutPool(context.Background(), driftproof.Pool{Name: "lost", Shards: 1}), "making a pool")
 		w.locked(putBack)
-		w.sleep(time.Second)
-		w.expectNoCommit()
-		w.awaitStatus("vouch for the disks that went back")
-		w.sleep(5 * time.Second)
-	})
-}
-
-func TestServersGoOnWhileAllTheirRecordsHang(t *testing.T) {
-	tell(t, func(w *world, _ dice) {
-		for _, n := range w.cluster.serversNow() {
-			w.locked(func() { n.record.syncDelay = 8 * time.Second })
-		}
-		w.must(w.putPool("new"), "making a pool")
-		w.awaitStatus("cannot write its record")
-		w.sleep(5 * time.Second)
-		for range 20 {
-			began := w.observer.Now()
-			w.must(w.putPool("new"), "making a pool")
-			w.assert(w.observer.Now().Sub(began) < time.Second, "a command waited for a record that is known to hang")
-			w.sleep(time.Second)
+		ctx, cancel := clock.WithTimeout(context.Background(), w.observer, 20*time.Second)
+		defer cancel()
+		if pools, err := admin.Pools(ctx); err == nil { // the records can make up for one write
+			w.assert(len(pools) == 2, "the cluster goes on with the pools %v", pools)
+		} else {
+			w.awaitStatus(lostWrites)
 		}
 	})
 }
@@ -266,12 +253,10 @@ func TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored(t *testing.T) {
 	})
 }
 
-func TestTheMembersChangeWhileAllRecordsHang(t *testing.T) {
+func TestTheMembersChangeWhileAMinoritysRecordsHang(t *testing.T) {
 	tellWith(t, func(s *setup) { s.Servers = 5 }, func(w *world, _ dice) {
 		leader, servers := w.leader(), w.cluster.serversNow()
-		for _, n := range servers {
-			w.locked(func() { n.record.syncDelay = 100 * time.Second })
-		}
+		w.locked(func() { servers[(leader.id+1)%5].record.syncDelay = 100 * time.Second })
 		w.must(w.putPool("new"), "making a pool")
 		w.sleep(10 * time.Second)
 		began := w.observer.Now()

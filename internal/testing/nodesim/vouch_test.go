@@ -183,7 +183,7 @@ func TestAHungRecordKeepsNoLeaseOutOfTheWitness(t *testing.T) {
 	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 3, 0 }, func(w *world, _ dice) {
 		c, servers, putBack := w.cluster.connectTo(w.leader()), w.cluster.serversNow(), w.imageServers(true)
 		for _, n := range servers {
-			w.locked(func() { n.record.syncDelay = time.Minute })
+			w.locked(func() { n.record.stalls = "recovery" })
 		}
 		for _, lease := range []time.Duration{time.Minute, 2 * time.Minute} {
 			_, err := w.newSession(c, driftproof.SessionConfig{Lease: lease})

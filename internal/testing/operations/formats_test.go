@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/server"
 )
 
 const (
@@ -33,8 +34,20 @@ func serveFolder(t *testing.T, dir string) (*exec.Cmd, driftproof.Config) {
 	port := freePort(t)
 	door := fmt.Sprintf("127.0.0.1:%d", port)
 	return command(nil, "server", "--dir", dir, "--cluster", strings.Split(filepath.Base(label), ".")[2], "--id", "1", "--member", keptMember,
-			"--witness-dir", t.TempDir(), "--listen", door, "--peer-listen", fmt.Sprintf("127.0.0.1:%d", port+50)),
+			"--witness-dir", t.TempDir(), "--record-dir", dir+"-record", "--listen", door, "--peer-listen", fmt.Sprintf("127.0.0.1:%d", port+50)),
 		driftproof.Config{Addrs: []string{door}, NoDiscovery: true}
+}
+
+// serveKept serves a folder that was kept without its witness. The program would miss its record too, and wait for a vouch.
+func serveKept(t *testing.T, dir string) driftproof.Config {
+	port := freePort(t)
+	node := server.Node{Cluster: strings.Split(filepath.Base(only(t, dir, "driftproof.*")), ".")[2],
+		Members: []*pb.Member{{Id: 1, PeerAddr: "127.0.0.1:2", DoorAddr: "127.0.0.1:1"}},
+		Listen:  fmt.Sprintf("127.0.0.1:%d", port), PeerListen: fmt.Sprintf("127.0.0.1:%d", port+50)}
+	s, err := server.Start(server.Config{Node: node, ID: 1, Dir: dir, WitnessDir: t.TempDir()})
+	check(t, err)
+	t.Cleanup(func() { _ = s.Stop() })
+	return driftproof.Config{Addrs: []string{node.Listen}, NoDiscovery: true}
 }
 
 // only returns the first file that matches.
@@ -76,9 +89,7 @@ func TestKeptFormats(t *testing.T) {
 		}
 		readAll(t, client, "kept")
 	}
-	cmd, config := serveFolder(t, unpackKept(t))
-	background(t, cmd)
-	client := dial(t, config)
+	client := dial(t, serveKept(t, unpackKept(t)))
 	holds(client, 71)
 	if info, err := client.Describe(deadline(t), "held"); err != nil || info.Worker != "keeper" {
 		t.Errorf("the held shard is %+v, %v", info, err)
@@ -144,8 +155,7 @@ func TestFilesOfALaterVersionAreRefused(t *testing.T) {
 		t.Parallel()
 		dir := unpackKept(t)
 		edit(t, only(t, dir, "runs/*.run"), func(b []byte) { b[len(b)-5] += 3 })
-		cmd, config := serveFolder(t, dir)
-		background(t, cmd)
+		config := serveKept(t, dir)
 		client := dial(t, config)
 		fails(t, command(nil, "read", "kept", "--addr", config.Addrs[0], "--no-discovery", "--timeout", "3s"))
 		eventually(t, func() error {

@@ -32,8 +32,7 @@ func serveGrownFolder(t *testing.T) driftproof.Config {
 	defer packed.Close()
 	dir := t.TempDir()
 	check(t, os.CopyFS(dir, packed))
-	cmd, config := serveFolder(t, dir)
-	background(t, cmd)
+	config := serveKept(t, dir)
 	config.Key = grownRootKey
 	return config
 }

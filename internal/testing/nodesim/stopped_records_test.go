@@ -1,8 +1,12 @@
 package nodesim
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof"
 )
 
 const lostWrites = "vouch for the disks that went back"
@@ -59,19 +63,54 @@ func (w *world) hangRecords(hung bool) {
 	}
 }
 
-// The image has every commit that the records know of.
-func TestAnImageFromWhileTheRecordsHungNeedsAVouch(t *testing.T) {
+// Had a command been confirmed meanwhile, no disk would differ from one after a power cut at the time of the image.
+func stopRecordsAfterAnImage(t *testing.T, fault func(*drive)) {
 	tellWith(t, noGateway, func(w *world, _ dice) {
-		w.hangRecords(true)
-		w.must(w.putPool("kept"), "making a pool")
-		w.sleep(10 * time.Second)
+		for _, n := range w.cluster.serversNow() {
+			w.locked(func() { fault(n.record) })
+		}
 		putBack := w.imageServers(true)
-		w.must(w.putPool("lost"), "making a pool")
+		w.wantNoCommitFor(30 * time.Second)
+		w.awaitStatus("cannot write its record")
 		w.locked(putBack)
-		w.wantNoCommitFor(20 * time.Second)
-		w.awaitStatus("it went on without its record")
-		w.vouchForEach(w.cluster.serversNow()...)
 		w.wantACommit()
+	})
+}
+
+func TestRecordsThatHangForGoodJustAfterAnImageLoseNothing(t *testing.T) {
+	stopRecordsAfterAnImage(t, func(d *drive) { d.hung = true })
+}
+
+func TestRecordsThatFailForGoodJustAfterAnImageLoseNothing(t *testing.T) {
+	stopRecordsAfterAnImage(t, func(d *drive) { d.brokenUntil = time.Hour })
+}
+
+func TestTheOthersGoOnAtOnceWhileTheLeadersRecordHangs(t *testing.T) {
+	tellWith(t, noGateway, func(w *world, _ dice) {
+		n := w.leader()
+		admin := w.cluster.connectTo(n).Admin()
+		w.locked(func() { n.record.hung = true })
+		for range 20 {
+			began := w.observer.Now()
+			w.must(admin.PutPool(context.Background(), driftproof.Pool{Name: "new", Shards: 1}), "making a pool")
+			w.assert(w.observer.Now().Sub(began) < time.Second, "a command waited for one server's record")
+			w.sleep(time.Second)
+		}
+	})
+}
+
+func TestServersGoOnAfterTheirRecordsWereDeletedAndThenNeedAVouch(t *testing.T) {
+	tellWith(t, noGateway, func(w *world, _ dice) {
+		w.sleep(2 * time.Second)
+		putBack := w.imageServers(false)
+		for _, n := range w.cluster.serversNow() {
+			w.must(errors.Join(n.record.Remove("acknowledged"), n.record.SyncDir(".")), "deleting a file of the record")
+		}
+		w.awaitStatus("is gone")
+		w.sleep(10 * time.Second)
+		w.wantACommit()
+		w.locked(putBack)
+		w.awaitStatus(lostWrites)
 	})
 }
 
