@@ -85,6 +85,8 @@ The last column marks each entry whose design has been replaced since.
 | [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
 | [a-record-that-cannot-speak](a-record-that-cannot-speak.md) | A record that is missing or has hung, and sets that do not answer after a reboot | |
+| [no-answer-without-the-record](no-answer-without-the-record.md) | Why a server waits for a record that has stopped, and misses one that it never had | |
+| [one-sync-for-each-commit](one-sync-for-each-commit.md) | Syncing the log and the record at once | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |
 | [spare-passes](spare-passes.md) | Ending a revoked node's passes at once, with no stampede of handshakes | |

@@ -7,6 +7,8 @@ agreement: a record that was missing, one that had hung, and a set that had not 
 
 ## The record
 
+[A later design](no-answer-without-the-record.md) replaced the note that this section describes.
+
 The data folder has one empty file, named `record-kept` or `record-behind`. The name is made durable between a write of the log and its acknowledgement, and changes only when the record
 fails or catches up. A server with no witness counts as having lost writes if the name is `record-behind`, or is `record-kept` and the record has no copy of the witness. The rules for such servers are the existing ones.
 

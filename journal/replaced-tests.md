@@ -524,3 +524,17 @@ These pinned the two minutes for which a revoked node's passes worked. Nobody bu
 | Three tests of `datagram` about when old passes run out, and `TestKnownBugThePassesOfABarredNodeRenewForTwoMinutes` | `TestThePassesOfARevokedNodeEndAtOnce`, for a running, a restarted and a leaderless door |
 | `TestAPathFromBeforeABarIsClosed` | `TestABarEndsPassesAndPathsAtOnce` |
 | `TestANewPassSecretFollowsABar` and `TestARestartedServerDropsOutdatedSecretsInTime` | `TestAServerTellsOnlyTheSecretsOfItsGeneration`. Their rig has no TLS, so `TestABarReplacesThePassesOfAWorkerWithNoConnection` in `nodesim` shows that a bar begins a generation |
+
+## A server waits for its record
+
+[Going on without a record](no-answer-without-the-record.md) could lose commits, so the tests that demanded it had to change.
+
+| Test | Now |
+| --- | --- |
+| `TestServersGoOnWhileAllTheirRecordsHang`, `TestAnImageFromWhileTheRecordsHungNeedsAVouch` | The two `TestRecordsThat...ForGoodJustAfterAnImageLoseNothing` demand that nothing is confirmed then. `TestTheOthersGoOnAtOnceWhileTheLeadersRecordHangs` keeps the bound of 1 s for a minority, from the first moment |
+| `TestTheMembersChangeWhileAllRecordsHang` | The same bound, while one record hangs |
+| `TestAHungRecordKeepsNoLeaseOutOfTheWitness` | Only the record's file of leases hangs, so that the sessions can open |
+| `TestServerGoesOnAndSaysSoWhileItCannotWriteItsRecord` | Only the file of members cannot be made |
+| `TestTheRecordsKnowOfACommitAsSoonAsItIsConfirmed` | It also passes if the cluster goes on with the command, since a record can make up for one write |
+| `TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines` | The data of all six releases must wait, and have every event after the vouch |
+| `TestKeptFormats`, the run of a later version, and the folder with a grown pool | These folders were kept with no witness, so the program would wait for a vouch. They are served in the test's process, with no record, and with the same checks |

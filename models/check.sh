@@ -176,7 +176,7 @@ expect safe unsure RULE=CHOSEN "${three[@]}"
 late=(RULE=CHOSEN LATE_SYNC N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
 expect safe unsure "${late[@]}"
 expect unsafe unsure "${late[@]}" SELF_COUNT
-expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=0 REBOOTS=2 IN_ORDER LATE_SYNC REDO
+expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=0 REBOOTS=1 IN_ORDER LATE_SYNC REDO
 
 # One server grows to three, and then one disk goes back.
 grows=(RULE=CHOSEN N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0 FIRST=1)
@@ -207,6 +207,7 @@ if [ "${1:-}" = --large ]; then
   expect safe incarnation FLAW=NONE SERIALS=3 REBOOTS=3
   expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=2
   expect safe unsure RULE=CHOSEN "${three[@]}" LATE_SYNC
+  expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=0 REBOOTS=2 IN_ORDER LATE_SYNC REDO
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=3 LATE_SYNC
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=5
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=12

@@ -117,7 +117,7 @@ spec:
         resources:
           requests: { storage: 100Gi }
     # This reveals a data volume that is old, or founded again. Never restore it from a snapshot.
-    # It stays almost empty, but is synced as often as the data, and many classes allot IOPS by size.
+    # It stays almost empty, but takes every write of the log, and many classes allot IOPS and throughput by size.
     - metadata:
         name: record
       spec:
