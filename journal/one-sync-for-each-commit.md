@@ -25,3 +25,16 @@ A write that does not fit the log's disk is taken out of the record again, since
 ## Cost
 
 The record's disk takes the log's bytes, and holds recent events.
+
+## What it gains by itself
+
+One commit ran with and without the slots, in turn, on 32 quiet cores with one ext4 disk. The load was `harborline` with TLS, 10,000 workers, 250,000 events/s and a new seed each time. Every answer was right.
+
+| Syncs | Design | Median, ms | p99, ms | The nodes' µs for an event | Bytes written for an event |
+| --- | --- | --- | --- | --- | --- |
+| 0.15 ms | Two | 5.78, 4.77, 4.58 | 17.1, 8.35, 7.65 | 35.4, 30.1, 29.6 | 980 to 1,028 |
+| 0.15 ms | One | 4.70, 4.27, 4.24 | 9.06, 7.68, 7.28 | 32.5, 31.0, 29.3 | 1,290 |
+| 1 ms more | Two | 10.1, 9.28, 8.99 | 15.0, 13.3, 12.6 | 29.5, 28.2, 26.8 | 644 to 917 |
+| 1 ms more | One | 6.96, 6.56, 6.69 | 10.8, 9.73, 10.1 | 31.9, 28.4, 29.7 | 1,230 |
+
+The first run had 4% of steal, and the others under 1%. So the median falls by 0.4 ms with quick syncs, and by 2.7 ms with slow ones, where rounds come more often and cost about 2 µs more for an event. The disks take a quarter to a third more bytes.
