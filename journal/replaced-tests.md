@@ -538,3 +538,11 @@ These pinned the two minutes for which a revoked node's passes worked. Nobody bu
 | `TestTheRecordsKnowOfACommitAsSoonAsItIsConfirmed` | It also passes if the cluster goes on with the command, since a record can make up for one write |
 | `TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines` | The data of all six releases must wait, and have every event after the vouch |
 | `TestKeptFormats`, the run of a later version, and the folder with a grown pool | These folders were kept with no witness, so the program would wait for a vouch. They are served in the test's process, with no record, and with the same checks |
+
+## A run that gives way to its archived parts
+
+Nobody but its author has checked this change yet.
+
+| Test | Now |
+| --- | --- |
+| The simulation's `checkKept`, by which a whole run leaves a sound disk only for one file that covers it | It may also leave for indexes that lead from its start to its end, digest by digest. That is [a new step of the product](a-year-of-objects.md), and the seeds 5004, 5056 and 5063 failed by the old rule. An index could already leave for whole runs in that way |

@@ -118,6 +118,11 @@ for flaw in NO_SYNC TRUST_LISTED; do
   expect unsafe collect FLAW=$flaw
 done
 
+expect safe parts FLAW=NONE
+for flaw in TRUST_COMMIT FIRST_PART TRUST_WHOLE; do
+  expect unsafe parts FLAW=$flaw
+done
+
 expect safe stray FLAW=NONE
 for flaw in ONLY_COMMITTED COMMITS_ANY ONLY_FIRST ONLY_LISTED; do
   expect unsafe stray FLAW=$flaw

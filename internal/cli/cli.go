@@ -146,7 +146,7 @@ func Main(args []string) int { return MainWithRuns(args, RunShape{}) }
 
 // RunShape overrides where a server's runs begin and end. It is no flag, since servers that disagree
 // on it cannot share history. Zero values keep the defaults.
-type RunShape struct{ WindowBytes, FanIn int }
+type RunShape struct{ WindowBytes, FanIn, SmallGroup int }
 
 // MainWithRuns is Main for driftlab, whose short scenarios need small runs.
 func MainWithRuns(args []string, shape RunShape) int {

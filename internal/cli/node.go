@@ -123,7 +123,7 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	history.FanIn = c.shape.FanIn
+	history.FanIn, history.SmallGroup = c.shape.FanIn, int64(c.shape.SmallGroup)
 	outageKeys, err := c.outageKeys()
 	if err != nil {
 		return err

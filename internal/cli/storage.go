@@ -34,7 +34,7 @@ func (c storageCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	history.FanIn = c.shape.FanIn
+	history.FanIn, history.SmallGroup = c.shape.FanIn, int64(c.shape.SmallGroup)
 	s, err := server.StartStorage(server.StorageConfig{Node: node, ID: c.ID, PeerAddr: c.PeerAddr, Dir: c.Dir, Storage: history})
 	if err != nil {
 		return err

@@ -30,10 +30,8 @@ func (r round) withoutExpiring(due catalog.Runs) catalog.Runs {
 	expiring := func(in catalog.Run) bool {
 		return in.Bytes > r.cfg.SmallGroup && r.estimates.byRun[in.Info].trimming.goesOn(now)
 	}
-	slack := map[bool]int64{} // by whether they are archived
-	for _, in := range r.settled() {
-		slack[in.Archived] += in.Bytes
-	}
+	listing := r.layout.Load().listing
+	slack := map[bool]int64{false: listing.Local.Bytes(), true: listing.Bytes - listing.Local.Bytes()} // by whether they are archived
 	for _, in := range due {
 		if expiring(in) {
 			slack[in.Archived] -= expiringPart * in.Bytes

@@ -93,7 +93,8 @@ func (m *merger) pass() (bool, error) {
 	var tasks errgroup.Group
 	tasks.SetLimit(tinyAtOnce)
 	var failure error
-	runs, unmerged := m.settled(), 0
+	local, settled := m.layout.Load().listing.Local, m.settled()
+	runs, unmerged := sinceMerged(settled, local), 0
 	for _, in := range runs {
 		if in.Level == m.level && !in.Archived {
 			unmerged++
@@ -103,7 +104,7 @@ func (m *merger) pass() (bool, error) {
 	defer func(few bool) { m.canMerge[m.level].Store(m.hadRoom || few) }(unmerged <= maxUnmerged)
 	before, waiting := m.merges[m.level], merges{}
 	m.merges[m.level] = waiting
-	for _, group := range m.dueGroups(runs, unmerged) {
+	for _, group := range m.dueGroups(settled, runs, unmerged) {
 		if m.repairer.Suspects(group...) {
 			continue
 		}
@@ -127,10 +128,10 @@ func (m *merger) pass() (bool, error) {
 	return merged.Load(), failure
 }
 
-// dueGroups returns the groups that are to become runs of the next level.
-func (m *merger) dueGroups(runs catalog.Runs, unmerged int) (due []catalog.Runs) {
+// dueGroups returns the groups that are to become runs of the next level. runs are the end of those that are settled.
+func (m *merger) dueGroups(settled, runs catalog.Runs, unmerged int) (due []catalog.Runs) {
 	if m.level+1 == topLevel {
-		due = append(m.remainsOfLostObject(runs), m.wholeGroups(runs)...)
+		due = append(m.remainsOfLostObject(settled), m.wholeGroups(runs)...)
 	}
 	saved, overdue := m.savedUp(runs), holdsUpThrough(runs, m.level+1)
 	for group := range runs.Groups(m.cfg.FanIn) {
@@ -188,7 +189,7 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if !s.node.archive.Any() {
 		return cheap
 	}
-	// Runs of archiver.Level go as they are. Merging them further would only keep them here for longer.
+	// Runs of archiver.Level go as they are. Those that are worth more were merged straight to the top level.
 	if group[0].Level >= archiver.Level {
 		return false
 	}

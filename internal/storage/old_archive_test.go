@@ -1,17 +1,21 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"io"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
-// watchedBucket notes which objects are read.
+// watchedBucket notes which objects are read and written.
 type watchedBucket struct {
 	archive.Bucket
-	read *sync.Map
+	read, written *sync.Map
 }
 
 func (b watchedBucket) Get(ctx context.Context, name string, p []byte, offset int64) error {
@@ -19,8 +23,13 @@ func (b watchedBucket) Get(ctx context.Context, name string, p []byte, offset in
 	return b.Bucket.Get(ctx, name, p, offset)
 }
 
-func (b watchedBucket) objectsRead() (count int) {
-	for name := range b.read.Range {
+func (b watchedBucket) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	b.written.Store(name, nil)
+	return b.Bucket.Put(ctx, name, data)
+}
+
+func countRuns(names *sync.Map) (count int) {
+	for name := range names.Range {
 		if !isClaim(name.(string)) {
 			count++
 		}
@@ -30,7 +39,7 @@ func (b watchedBucket) objectsRead() (count int) {
 
 // withManyObjects returns a set of one that has archived so many runs of two windows.
 func withManyObjects(t *testing.T, objects int) (*node, watchedBucket, *record) {
-	bucket, r := watchedBucket{archive.Folder{FS: newMem(9), Dir: "cluster"}, new(sync.Map)}, new(record)
+	bucket, r := watchedBucket{archive.Folder{FS: newMem(9), Dir: "cluster"}, new(sync.Map), new(sync.Map)}, new(record)
 	n := newNode(t, newHistory(1, 1), newMem(1), Options{FanIn: 2, SegmentBytes: small.SegmentBytes, Bucket: bucket})
 	n.addWindows(2*objects, 200)
 	n.settle()
@@ -48,11 +57,84 @@ func TestAStartOpensOnlySomeObjectsAndAChangeOfMembersAll(t *testing.T) {
 	bucket.read.Clear()
 	n.open()
 	complete := func() bool { return n.report().GetComplete() >= n.sealed }
-	if n.until("it is complete", complete); bucket.objectsRead() != 64 {
-		t.Errorf("a start has opened %d objects", bucket.objectsRead())
+	if n.until("it is complete", complete); countRuns(bucket.read) != 64 {
+		t.Errorf("a start has opened %d objects", countRuns(bucket.read))
 	}
 	n.changing = true
-	if n.until("it is complete for the change", complete); bucket.objectsRead() != objects {
-		t.Errorf("it is complete with %d objects opened", bucket.objectsRead())
+	if n.until("it is complete for the change", complete); countRuns(bucket.read) != objects {
+		t.Errorf("it is complete with %d objects opened", countRuns(bucket.read))
+	}
+}
+
+// busyArchive has a set archive runs of four windows, once its history is long.
+func busyArchive() Options {
+	o := large
+	o.Bucket, o.KeepLocal = archive.Folder{FS: newMem(9), Dir: "cluster"}, time.Minute
+	return o
+}
+
+func TestABusySetArchivesRunsOfTheTopLevelAndAQuietOneDoesNot(t *testing.T) {
+	t.Parallel()
+	for keepLocal, want := range map[time.Duration]string{time.Minute: "1111221", time.Millisecond: "111111111"} {
+		options, r := busyArchive(), new(record)
+		options.KeepLocal = keepLocal
+		n := newNode(t, newHistory(1, 1), newMem(1), options)
+		n.addWindows(8, 3000)
+		n.addWindows(10, 2000)
+		n.later = time.Hour // so the last group never fills
+		n.until("all is archived", func() bool {
+			must(t, n.tidy(Trims{}))
+			must(t, n.tryArchive(r, true))
+			return n.countRuns(isArchived) == len(n.runs())
+		})
+		if n.check(); levelsOf(n.runs()) != want || len(r.runs) != len(want) {
+			t.Errorf("with %v it has the levels %s, in %d objects", keepLocal, levelsOf(n.runs()), len(r.runs))
+		}
+	}
+}
+
+func TestARunGivesWayToItsArchivedPartsOnlyIfAllReadBack(t *testing.T) {
+	t.Parallel()
+	h, options, r := newHistory(1, 1), busyArchive(), new(record)
+	follower := newNode(t, h, newMem(1), options)
+	follower.addWindows(8, 3000)
+	follower.addWindows(4, 2000)
+	options.SmallGroup = 1 << 20 // so it saves nothing up, as on a disk with little room
+	leader := newNode(t, h, newMem(2), options)
+	leader.later, follower.later = time.Hour, time.Hour
+	leader.settle()
+	must(t, leader.tryArchive(r, true))
+	follower.commit(leader.places.GetPlaces()...)
+	follower.settle()
+
+	name := leader.archiver.ObjectName(leader.runs()[5].Info)
+	object := make([]byte, leader.runs()[5].Bytes)
+	must(t, options.Bucket.Get(t.Context(), name, object, 0))
+	for _, want := range []string{"11112", "111111"} {
+		object[5] ^= 1
+		must(t, options.Bucket.Put(t.Context(), name, io.NewSectionReader(bytes.NewReader(object), 0, int64(len(object)))))
+		err := follower.tryArchive(r, false)
+		if follower.check(); levelsOf(follower.runs()) != want || (err == nil) != (want == "111111") {
+			t.Errorf("it has the levels %s, and not %s: %v", levelsOf(follower.runs()), want, err)
+		}
+	}
+}
+
+func TestAGroupOfExpiredObjectsTakesOneUploadWithNoEvent(t *testing.T) {
+	t.Parallel()
+	n, bucket, r := withManyObjects(t, 8)
+	bucket.read.Clear()
+	bucket.written.Clear()
+	n.history.trim(0, 1+6*2*20) // all events of six objects
+	n.apply()
+	must(t, n.tidy(Trims{First: n.history.first, Last: n.history.lastTrim(), Lead: true}, JobReclaim))
+	if got := levelsOf(n.runs()); got != "3211" {
+		t.Errorf("one round leaves the levels %s", got)
+	}
+	must(t, n.tryArchive(r, true))
+	objects, err := bucket.List(t.Context())
+	must(t, err)
+	if n.check(); countRuns(bucket.written) != 2 || len(r.runs) != 4 || len(slices.DeleteFunc(objects, isClaim)) != 4 {
+		t.Errorf("after %d uploads the ledger has %v, and the bucket %v", countRuns(bucket.written), r.runs, objects)
 	}
 }

@@ -52,6 +52,9 @@ func (e *estimate) isDue(short bool) bool {
 type estimates struct {
 	byRun map[run.Info]*estimate
 	turns uint64
+	// due are the archived runs that were due in the last round, and swept is the log index up to which the others have had their turn.
+	due   catalog.Runs
+	swept uint64
 }
 
 // reclaim frees the space of trimmed events. It rewrites each run that is about half trimmed, so all the rewrites
@@ -63,15 +66,23 @@ func (r round) reclaim() error {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, false)
 		return r.problems.report(reclaiming, nil)
 	}
-	r.repairer.ReassembleTrimmed(r.ctx, r.settled(), r.First, r.Last, r.Lead)
+	local, settled := r.layout.Load().listing.Local, r.settled()
+	local = slices.DeleteFunc(slices.Clone(local), func(in catalog.Run) bool { own, _ := settled.Next(in.After); return own != in })
+	r.repairer.ReassembleTrimmed(r.ctx, among(settled, local, r.archiver.Unread()), r.First, r.Last, r.Lead)
 	began, short := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve)
-	runs := slices.DeleteFunc(slices.Clone(r.settled()), func(in catalog.Run) bool { return !r.mayRewrite(in) || in.Events == 0 })
-	failure := r.estimate(runs, short)
+	local, archived := slices.DeleteFunc(local, func(in catalog.Run) bool { return in.Events == 0 }), r.archivedToEstimate(settled)
+	r.estimates.forgetAllBut(settled)
+	failure := cmp.Or(r.estimate(local, short), r.estimate(archived, true))
+	runs := among(settled, local, archived)
+	looked := slices.Clone(runs)
 	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
 	due := slices.DeleteFunc(runs, func(in catalog.Run) bool { return !r.estimates.byRun[in.Info].isDue(short && !in.Archived) })
+	r.estimates.due = slices.DeleteFunc(slices.Clone(due), func(in catalog.Run) bool { return !in.Archived })
 	if !short && !r.shortOfRoom.Load() {
 		due = r.withoutExpiring(due)
 	}
+	due, failed := r.expireGroups(due, began)
+	failure = cmp.Or(failure, failed)
 	// The runs that keep the least go first: they free space soonest, and their rewrites need the least.
 	slices.SortStableFunc(due, func(a, b catalog.Run) int { return cmp.Compare(dead(b), dead(a)) })
 	var turn uploadTurn
@@ -86,17 +97,24 @@ func (r round) reclaim() error {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, true)
 	}
 	r.problems.noteBacklog(reclaiming, r.cfg.Clock, len(due) > 0 || turn.waits)
-	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeSparse()))
+	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeSparse(looked)))
 }
 
 func (r round) mayRewrite(in catalog.Run) bool { return r.Lead || !in.Archived }
 
+// forgetAllBut drops the estimates of runs that have been replaced, once those have piled up.
+func (e *estimates) forgetAllBut(runs catalog.Runs) {
+	if e.byRun == nil {
+		e.byRun = map[run.Info]*estimate{}
+	} else if len(e.byRun) > len(runs)+len(runs)/8 {
+		maps.DeleteFunc(e.byRun, func(info run.Info, _ *estimate) bool { in, _ := runs.Next(info.After); return in.Info != info })
+	}
+}
+
 // estimate gives each of the runs an estimate, and brings some or all of those up to date. A run is sampled only for its first.
 func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 	known := &r.estimates
-	if known.turns++; known.byRun == nil {
-		known.byRun = map[run.Info]*estimate{}
-	}
+	known.turns++
 	var stale catalog.Runs
 	for _, in := range runs {
 		if known.byRun[in.Info] == nil {
@@ -105,9 +123,6 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 		if known.byRun[in.Info].lastTrim != r.Last {
 			stale = append(stale, in)
 		}
-	}
-	if len(known.byRun) > len(runs) {
-		maps.DeleteFunc(known.byRun, func(info run.Info, _ *estimate) bool { in, _ := runs.Next(info.After); return in.Info != info })
 	}
 	if !all && len(stale) > 2*oldestPerRound {
 		slices.SortStableFunc(stale[oldestPerRound:], func(a, b catalog.Run) int { return cmp.Compare(known.byRun[a.Info].turn, known.byRun[b.Info].turn) })
@@ -177,9 +192,11 @@ func (e *estimate) count(trims Trims, now clock.Instant) {
 }
 
 // mergeSparse merges fully merged or archived runs further once they are little but marks, so that those do not pile up.
-func (r round) mergeSparse() (failure error) {
+// Of the groups that begin with events, it sees to those that the round has looked at.
+func (r round) mergeSparse(looked catalog.Runs) (failure error) {
 	for group := range r.settled().Groups(r.cfg.FanIn) {
-		if group[0].Level < topLevel && !group[0].Archived || !isSparse(group, r.estimates.indexBytes) ||
+		if group[0].Level < topLevel && !group[0].Archived || group[0].Events > 0 && len(looked.Overlap(group[0].After, group[len(group)-1].Through)) == 0 ||
+			!isSparse(group, r.estimates.indexBytes) ||
 			slices.ContainsFunc(group, func(in catalog.Run) bool { return !r.mayRewrite(in) }) {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -27,6 +28,15 @@ func newClaim() uint64 { return rand.Uint64() } //nolint:gosec // it need only b
 func (p place) lacks(name string) error {
 	return fmt.Errorf("the archive at %q lacks the cluster's claim: check that it is the right one, and is mounted. "+
 		"If it is, and has lost its objects, create the object %q in the cluster's folder there", p.GetAddress(), name)
+}
+
+// listIn returns a listing that has the claim and all the objects in some ranges, or in the whole place if it is given none.
+// So that routine work costs the same at any age, only erasures, moves and searches for what is lost give none.
+func (p place) listIn(ctx context.Context, ranges ...archive.Range) ([]string, error) {
+	if p.ArchivePlace == nil || len(ranges) == 0 { // a place with no claim is known by its objects
+		return p.List(ctx)
+	}
+	return p.ListRanges(ctx, append(slices.Clip(ranges), archive.Around(claimName(p.ArchivePlace)))...)
 }
 
 // checkClaimed fails unless a listing is of this place.
@@ -51,7 +61,7 @@ func (p place) findOpen(ctx context.Context) error {
 	if err := p.Find(ctx, openName(p.ArchivePlace)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	names, err := p.List(ctx)
+	names, err := p.listIn(ctx, archive.Around(openName(p.ArchivePlace)))
 	if err != nil {
 		return err
 	}
@@ -68,7 +78,7 @@ func (p place) listWith(ctx context.Context, c clock.Clock, written string) ([]s
 	var waited time.Duration
 	patience := 2 * time.Duration(p.ListingLag.Load())
 	for pause := firstRelistPause; ; waited, pause = waited+pause, min(2*pause, lastRelistPause) {
-		names, err := p.List(ctx)
+		names, err := p.listIn(ctx, archive.Around(written))
 		if err != nil || slices.Contains(names, written) {
 			return names, err
 		} else if errors.Is(p.Find(ctx, written), fs.ErrNotExist) {
@@ -130,11 +140,11 @@ func (ar *Archiver) checkOwn(at place, names []string) error {
 
 var errNotAttached = errors.New("the archive is not attached yet")
 
-// listOwn lists all the places that may have objects, and fails unless each is the cluster's, though it may have lost every run.
-func (ar *Archiver) listOwn(ctx context.Context) (all []string, _ error) {
+// listOwn is listIn for all the places that may have objects, and fails unless each is the cluster's, though it may have lost every run.
+func (ar *Archiver) listOwn(ctx context.Context, ranges ...archive.Range) (all []string, _ error) {
 	places, err := ar.cfg.Places.holding()
 	for i, at := range places {
-		names, err := ar.listPlace(ctx, at, i < len(places)-1)
+		names, err := ar.listPlace(ctx, at, i < len(places)-1, ranges...)
 		if err != nil {
 			return nil, err
 		}
@@ -145,8 +155,8 @@ func (ar *Archiver) listOwn(ctx context.Context) (all []string, _ error) {
 }
 
 // listPlace does the same for one place, which the archive may have left.
-func (ar *Archiver) listPlace(ctx context.Context, at place, left bool) ([]string, error) {
-	names, err := at.List(ctx)
+func (ar *Archiver) listPlace(ctx context.Context, at place, left bool, ranges ...archive.Range) ([]string, error) {
+	names, err := at.listIn(ctx, ranges...)
 	if err != nil {
 		return nil, err
 	} else if left {

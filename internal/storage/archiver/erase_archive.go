@@ -72,7 +72,8 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64, first func(wir
 	if err == nil {
 		err = ar.checkOwn(at, names)
 	}
-	ar.collector.listedAt, ar.strays, ar.unopened = nil, nil, nil // so that it sees what was uploaded late
+	ar.collector.listedAt, ar.collector.listsAll = nil, true // so that it sees what was uploaded late
+	ar.strays, ar.unopened = nil, nil
 	for _, name := range names {
 		info, ours := ar.ParseObject(name)
 		a, covered := archived.Next(info.After)

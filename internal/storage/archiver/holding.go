@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -118,7 +119,7 @@ func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
 	name := ar.ObjectName(info)
 	places, err := ar.cfg.Places.holding()
 	for i, at := range slices.Backward(places) { // so a place that was left need not answer for a new upload
-		if names, err := ar.listPlace(ctx, at, i < len(places)-1); err != nil {
+		if names, err := ar.listPlace(ctx, at, i < len(places)-1, archive.Around(name)); err != nil {
 			return err
 		} else if slices.Contains(names, name) {
 			return at.Sync(name)

@@ -197,5 +197,8 @@ func (ar *Archiver) ConfirmLoss(ctx context.Context, read error) (missing bool, 
 	return !listed, nil
 }
 
+// Unread returns the archived runs whose objects have failed to read.
+func (ar *Archiver) Unread() catalog.Runs { return ar.unread.runs() }
+
 // Failure returns why the object of an archived run has failed to read, or nil.
 func (ar *Archiver) Failure(r catalog.Run) *run.Error { return ar.unread.failure(r) }

@@ -46,7 +46,7 @@ func (ar *Archiver) freeTrimmed(ctx context.Context, archived catalog.Runs) {
 	if len(empty) == 0 {
 		return
 	}
-	names, err := ar.listOwn(ctx)
+	names, err := ar.listOwn(ctx, ar.namesOf(empty[0].After, empty[len(empty)-1].Through))
 	for _, r := range empty {
 		for _, a := range archived.Overlap(r.After, r.Through) {
 			if _, listed := slices.BinarySearch(names, ar.ObjectName(a.Info)); listed && a.Events > 0 && err == nil {

@@ -115,3 +115,6 @@ func (w *writer) copyLoneBlock(m *merged, kept *firsts) bool {
 	part, ok := m.parts[m.order.part()].(wholeRun)
 	return ok && part.file().group.spans == 1 && part.file().r.info.chained() && w.copyBlock(part.file(), kept, true)
 }
+
+// MayHaveGaps reports whether the run may mark some events as lost.
+func (r *Reader) MayHaveGaps() bool { return !r.Version3() || r.summary.Lost }

@@ -105,3 +105,38 @@ func TestAMadeUpPastIsLaidOutAsARealOne(t *testing.T) {
 		t.Errorf("a stream with one event in each run and a new one has %d", events)
 	}
 }
+
+// A busy cluster's first runs are smaller, and the past leaves those out.
+func TestAMadeUpPastHasTheLargerRunsOfALongHistory(t *testing.T) {
+	t.Parallel()
+	// Eight batches fill a window, and four windows a run. They fill seven runs and a window, in the four seconds of the past.
+	const batches, perBatch, size, runs = 232, 8, 4000, 7
+	settings := []string{"cluster.servers=1", "fault=[]", fmt.Sprint("traffic.group=", perBatch), fmt.Sprintf("traffic.payload={median=%d,p99=%[1]d,max=%[1]d}", size),
+		"history.bucket_delay=1ms", "history.archive_after=2s", "history.window_bytes=270000", "history.fan_in=2", "history.small_group=1"}
+	lived := startServers(t, load(t, "small.toml", settings...))
+	lease, err := lived.client.Acquire(t.Context(), "real")
+	must(t, err)
+	for batch := range batches {
+		_, err := lease.AppendMessages(nil, slices.Repeat([]driftproof.Message{{Subject: past.Subject(batch), Data: make([]byte, size)}}, perBatch)...)
+		must(t, err)
+	}
+	madeUp := startServers(t, load(t, "small.toml", append(settings, "history.past=4s", fmt.Sprint("history.past_rate=", runs*32*perBatch/4))...))
+	must(t, lived.await(t.Context(), "the same newest objects in both", func(context.Context) (any, bool, error) {
+		got, want := newestObjects(madeUp), newestObjects(lived)
+		return fmt.Sprintf("the made-up past has %q, and the real one %q", got, want), len(got) == runs && len(want) >= runs && slices.Equal(got[:3], want[:3]), nil
+	}))
+	if newest := newestObjects(lived)[0]; !strings.Contains(newest, "level 2") {
+		t.Errorf("the newest object is %s", newest)
+	}
+}
+
+// newestObjects describes a cluster's archived runs, newest first.
+func newestObjects(h *host) (kinds []string) {
+	objects := h.bucket.Objects()
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(objects))) {
+		if _, name, _ := strings.Cut(key, "/"); strings.HasSuffix(name, ".run") {
+			kinds = append(kinds, number.ReplaceAllString(name, "N")+", "+past.Describe(key, objects[key]))
+		}
+	}
+	return kinds
+}

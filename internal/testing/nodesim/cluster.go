@@ -186,7 +186,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 		return supervise(server.StartGateway(server.GatewayConfig{Node: common}))
 	}
 	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second, RefBytes: 200}
-	if s.FanIn == 2 && s.Cores == 1 && !s.Archive { // so that windows are merged straight to the top level
+	if s.FanIn == 2 && s.Cores == 1 { // so that windows are merged straight to the top level
 		store.SmallGroup = 64
 	}
 	if s.Archive {

@@ -136,7 +136,7 @@ func isRunFile(name string) bool {
 }
 
 // checkKept follows an attempt to take a file away. A run leaves a sound disk only once another file there covers it.
-// An index may also leave for whole runs that hold exactly its stretch of the same history.
+// An index may also leave for whole runs that hold exactly its stretch of the same history, and a whole run for such indexes.
 func (m mount) checkKept(name string, failure error) error {
 	if failure != nil || !isRunFile(name) {
 		return failure
@@ -152,7 +152,7 @@ func (m mount) checkKept(name string, failure error) error {
 	}
 	left, _ := m.drive.List(path.Dir(name))
 	place, _ := slices.BinarySearch(left, path.Base(name)) // names sort by where they start, so a cover is close by
-	if slices.ContainsFunc(left[max(place-4, 0):min(place+4, len(left))], covers) || slices.ContainsFunc(left, covers) || gone.Archived && holdWhole(left, gone) {
+	if slices.ContainsFunc(left[max(place-4, 0):min(place+4, len(left))], covers) || slices.ContainsFunc(left, covers) || holdParts(left, gone) {
 		return nil
 	}
 	emptied := !slices.ContainsFunc(m.drive.Files(), isRunFile)
@@ -167,15 +167,16 @@ func (m mount) checkKept(name string, failure error) error {
 	return nil
 }
 
-// holdWhole reports whether some of the files are whole runs that lead from an extent's start to its end, digest by digest.
-func holdWhole(names []string, index catalog.Run) bool {
-	reached := map[[2]uint64]bool{{index.After, index.AfterDigest}: true}
+// holdParts reports whether some of the files lead from a run's start to its end, digest by digest. They are whole runs if it is an index,
+// and otherwise indexes.
+func holdParts(names []string, gone catalog.Run) bool {
+	reached := map[[2]uint64]bool{{gone.After, gone.AfterDigest}: true}
 	for _, name := range names { // they sort by where they start
-		if r, ok := catalog.ParseFile(name); ok && !r.Archived && reached[[2]uint64{r.After, r.AfterDigest}] {
+		if r, ok := catalog.ParseFile(name); ok && r.Archived != gone.Archived && reached[[2]uint64{r.After, r.AfterDigest}] {
 			reached[[2]uint64{r.Through, r.Digest}] = true
 		}
 	}
-	return reached[[2]uint64{index.Through, index.Digest}]
+	return reached[[2]uint64{gone.Through, gone.Digest}]
 }
 
 func (m mount) MkdirAll(dir string) error {

@@ -27,13 +27,18 @@ import (
 )
 
 // All that the lab knows of how history is laid out is in this file. TestAMadeUpPastIsLaidOutAsARealOne fails once it is out of date.
-// A period is one run of the archive's level. See journal/a-made-up-past.md.
+// A period is one archived run. All are of the level that a long history has, so the smaller ones of a cluster's first hours are left out.
+// See journal/a-made-up-past.md.
 
 // These repeat the product's rules for cutting windows and merging them.
 const (
 	windowWeight, eventWeight, entryWeight = 256 << 20, 32, 2 << 10
 	windowAge                              = 10 * time.Minute
 	defaultFanIn                           = 16
+	// Windows are merged straight to the top level if FanIn of them take more than smallGroup, and all fill within so many times KeepLocal.
+	smallGroup, fillsWithin = 64 << 20, 2
+	// storedPart is about how much of its weight an unmerged run takes.
+	storedPart = 0.3
 )
 
 const (
@@ -41,8 +46,6 @@ const (
 	entriesPerSecond = 2000
 	// runEntries is the number of log entries in each run. Nothing depends on it but the length of names.
 	runEntries = 64_000
-	// fillers is the number of events without a subject in each run. With fewer, runs would count as sparse, and be merged further.
-	fillers = 56
 	// mostRuns take about 10 GB of memory, and 16 GB on each server's disk.
 	mostRuns = 4_000_000
 	claim    = 1
@@ -50,22 +53,32 @@ const (
 
 func fanIn(h scenario.Storage) int { return cmp.Or(h.FanIn, defaultFanIn) }
 
-// periodSeconds returns how long the past's traffic takes to fill a run.
-func periodSeconds(s *scenario.Scenario) float64 {
+// shapeOf returns the level of the past's runs, and how long its traffic takes to fill one.
+func shapeOf(s *scenario.Scenario) (level uint8, seconds float64) {
 	const z99, sizeWord = 2.326, 2
-	h, size := s.History, s.Traffic.Payload
+	h, size, n := s.History, s.Traffic.Payload, float64(fanIn(s.History))
 	sigma := math.Log(float64(size.P99)/float64(size.Median)) / z99
 	mean := float64(size.Median) * math.Exp(sigma*sigma/2)
 	weight := h.PastRate*(mean+sizeWord+eventWeight) + min(h.PastRate/float64(s.Traffic.Group), entriesPerSecond)*entryWeight
-	return float64(fanIn(h)) * min(float64(cmp.Or(h.WindowBytes, windowWeight))/weight, windowAge.Seconds())
+	seconds = n * min(float64(cmp.Or(h.WindowBytes, windowWeight))/weight, windowAge.Seconds())
+	if storedPart*weight*seconds > float64(cmp.Or(h.SmallGroup, smallGroup)) && n*seconds <= fillsWithin*h.KeepLocal().Seconds() {
+		return catalog.TopLevel, n * seconds
+	}
+	return archiver.Level, seconds
 }
 
-// eventsPerRun returns how many a stream has in each.
-func eventsPerRun(stream int) int {
+// windows returns how many are in each run.
+func (p *Past) windows() int {
+	return int(math.Pow(float64(fanIn(p.history)), float64(p.level)))
+}
+
+// eventsPerRun returns how many a stream has in each. The stream without subjects has enough to outweigh the run's cuts, or else
+// runs would count as sparse, and be merged further.
+func (p *Past) eventsPerRun(stream int) int {
 	if stream < depots {
 		return 1
 	}
-	return fillers
+	return 40 + p.windows()
 }
 
 // indexAt returns the log index after so many runs.
@@ -203,7 +216,7 @@ func (s *Stored) replay(ctx context.Context) error {
 	for stream := range streams {
 		s.shards[stream], _ = l.Lookup(streamName(stream)) // the stream's end is checked below
 		s.tokens[stream] = l.LatestRange(s.shards[stream]).Token
-		for done, all := 0, s.periods*eventsPerRun(stream); done < all; done += wire.MaxAppendEvents {
+		for done, all := 0, s.periods*s.eventsPerRun(stream); done < all; done += wire.MaxAppendEvents {
 			bundle.Add(&wire.Append{Secret: secret, Shard: s.shards[stream], Token: s.tokens[stream], Seq: wire.Seq(done + 1), Count: uint32(min(all-done, wire.MaxAppendEvents))}, nil)
 		}
 	}
@@ -212,7 +225,7 @@ func (s *Stored) replay(ctx context.Context) error {
 	l.index = indexAt(s.periods) - 1
 	l.apply(appends)
 	for stream, id := range s.shards {
-		if _, next := l.Bounds(id); next != wire.Seq(s.periods*eventsPerRun(stream)+1) {
+		if _, next := l.Bounds(id); next != wire.Seq(s.periods*s.eventsPerRun(stream)+1) {
 			return errors.Join(l.err, fmt.Errorf("%s ends before number %d", streamName(stream), next))
 		}
 	}
@@ -248,10 +261,14 @@ func (s *Stored) digestAt(index uint64) uint64 {
 func (s *Stored) write(ctx context.Context, period int) error {
 	after, through, start, end := indexAt(period), indexAt(period+1), s.at(period).Milliseconds(), s.at(period+1).Milliseconds()
 	contents := run.Contents{Spans: &spans{Stored: s, period: period}, Ended: func(func(wire.Range, error) bool) {}, Version3: true, Header: run.Header{
-		Extent: run.Extent{After: after, Through: through, Level: archiver.Level, AfterDigest: s.digestAt(after), Digest: s.digestAt(through)}, StartMilli: start, EndMilli: end}}
-	for window, windows := 1, fanIn(s.history); window < windows; window++ {
+		Extent: run.Extent{After: after, Through: through, Level: s.level, AfterDigest: s.digestAt(after), Digest: s.digestAt(through)}, StartMilli: start, EndMilli: end}}
+	for window, windows := 1, s.windows(); window < windows; window++ {
 		index := after + uint64(window*runEntries/windows)
-		contents.Cuts = append(contents.Cuts, run.Cut{Index: index, Digest: s.digestAt(index), Milli: start + (end-start)*int64(window)/int64(windows)})
+		cut := run.Cut{Index: index, Digest: s.digestAt(index), Milli: start + (end-start)*int64(window)/int64(windows)}
+		if window%fanIn(s.history) == 0 {
+			cut.Level = 1
+		}
+		contents.Cuts = append(contents.Cuts, cut)
 	}
 	var file bytes.Buffer
 	info, err := run.Write(ctx, &file, contents)
@@ -285,8 +302,8 @@ func (c *spans) Next() bool {
 		e.Data, e.SubjectLen = append([]byte(Subject(parcel)), scan(parcel, stream)...), uint8(len(Subject(parcel)))
 	}
 	c.next, c.events = c.next+1, c.events[:0]
-	for i := range eventsPerRun(stream) {
-		e.Seq = wire.Seq(c.period*eventsPerRun(stream) + i + 1)
+	for i := range c.eventsPerRun(stream) {
+		e.Seq = wire.Seq(c.period*c.eventsPerRun(stream) + i + 1)
 		c.events = append(c.events, e)
 	}
 	return true
@@ -307,5 +324,9 @@ func Describe(key string, object []byte) string {
 	if err != nil {
 		return err.Error()
 	}
-	return fmt.Sprintf("a run of %d windows in format %d", len(r.Cuts())+1, object[len(object)-5]) // which a checksum follows
+	var levels []uint8
+	for _, cut := range r.Cuts() {
+		levels = append(levels, cut.Level)
+	}
+	return fmt.Sprintf("a run of level %d with cuts of the levels %v, in format %d", stored.Level, levels, object[len(object)-5]) // which a checksum follows
 }

@@ -27,6 +27,8 @@ func streamName(stream int) string { return fmt.Sprint("past/", stream) }
 type Past struct {
 	history scenario.Storage
 	periods int
+	// level is that of the runs.
+	level uint8
 	// hop is the number of periods between two scans of a parcel.
 	hop int
 }
@@ -34,8 +36,9 @@ type Past struct {
 // New returns the past of a scenario that has one.
 func New(s *scenario.Scenario) *Past {
 	age := s.History.Past.Duration
-	periods := int(min(max(math.Round(age.Seconds()/periodSeconds(s)), 1), math.MaxInt32))
-	return &Past{s.History, periods, int(float64(periods) * min(journey.Seconds()/age.Seconds(), 0.5) / (depots - 1))}
+	level, seconds := shapeOf(s)
+	periods := int(min(max(math.Round(age.Seconds()/seconds), 1), math.MaxInt32))
+	return &Past{s.History, periods, level, int(float64(periods) * min(journey.Seconds()/age.Seconds(), 0.5) / (depots - 1))}
 }
 
 // at returns the service time after so many periods.

@@ -72,6 +72,8 @@ type Storage struct {
 	// WindowBytes and FanIn, if set, make runs small, so that a short scenario takes them through every stage.
 	WindowBytes int `toml:"window_bytes,omitempty"`
 	FanIn       int `toml:"fan_in,omitempty"`
+	// SmallGroup, if set, is the size in bytes up to which windows are merged at once, and not saved up for one larger run.
+	SmallGroup int `toml:"small_group,omitempty"`
 }
 
 // HasArchive reports whether the cluster has one.

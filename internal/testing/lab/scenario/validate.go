@@ -103,6 +103,7 @@ func (s *Scenario) validateHistory() error {
 		within("history.past_rate", h.PastRate, 0, maxRate),
 		within("history.window_bytes", cmp.Or(h.WindowBytes, 64<<20), 16<<10, 64<<20),
 		within("history.fan_in", cmp.Or(h.FanIn, 2), 2, 16),
+		within("history.small_group", h.SmallGroup, 0, 64<<20),
 	}
 	switch hasPast := h.Past.Duration > 0; {
 	case hasPast != (h.PastRate > 0):
