@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/driftproof/driftproof"
+)
+
+type kafkaCmd struct {
+	Group   string   `arg:"" help:"The consumer group."`
+	Topic   string   `arg:"" help:"The topic, which must exist."`
+	Brokers []string `required:"" placeholder:"HOST:PORT" help:"Some of Kafka's brokers."`
+
+	MaxBatchBytes int32 `default:"1048588" help:"The topic's max.message.bytes. A share stops at an event that does not fit."`
+
+	TLS          bool   `name:"kafka-tls" help:"Use TLS to the brokers, with the system's CAs."`
+	CA           string `name:"kafka-ca" type:"existingfile" placeholder:"FILE" help:"Use TLS to the brokers, with these CAs."`
+	User         string `name:"kafka-user" and:"sasl" help:"Log in to the brokers with SASL."`
+	PasswordFile string `name:"kafka-password-file" and:"sasl" type:"existingfile" placeholder:"FILE" help:"The file that holds the user's password."`
+	Mechanism    string `name:"kafka-sasl" enum:"scram-sha-512,scram-sha-256,plain" default:"scram-sha-512" help:"One of ${enum}."`
+}
+
+const (
+	shardHeader, seqHeader = "driftproof-shard", "driftproof-seq"
+	// recordOverhead is more than a record and its batch take besides the shard's name, the key and the value.
+	recordOverhead = 1024
+)
+
+func (c kafkaCmd) Run(j *job) error {
+	options, err := c.security()
+	if err != nil {
+		return err
+	}
+	kafka, err := kgo.NewClient(append(options, kgo.SeedBrokers(c.Brokers...), kgo.DefaultProduceTopic(c.Topic), kgo.ProducerBatchMaxBytes(c.MaxBatchBytes),
+		kgo.RecordPartitioner(byShard{kgo.StickyKeyPartitioner(nil)}), kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)))...)
+	if err != nil {
+		return err
+	}
+	defer kafka.Close()
+	if err := c.checkTopic(j.ctx, kafka); err != nil {
+		return fmt.Errorf("the topic %q: %w", c.Topic, err)
+	}
+	slog.Info("copying to Kafka", "group", c.Group, "topic", c.Topic)
+	return j.consume(c.Group, func(share *driftproof.Share) error { return c.export(j, kafka, share) })
+}
+
+func (c kafkaCmd) security() (options []kgo.Opt, _ error) {
+	secure := &tls.Config{MinVersion: tls.VersionTLS12}
+	if c.CA != "" {
+		secure.RootCAs = x509.NewCertPool()
+		if pem, err := os.ReadFile(c.CA); err != nil {
+			return nil, err
+		} else if !secure.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no certificate", c.CA)
+		}
+	}
+	if c.TLS || c.CA != "" {
+		options = append(options, kgo.DialTLSConfig(secure))
+	} else if c.User != "" && c.Mechanism == "plain" {
+		return nil, errors.New("SASL's plain mechanism would show the password to the network: add --kafka-tls or --kafka-ca")
+	}
+	if c.User == "" {
+		return options, nil
+	}
+	text, err := os.ReadFile(c.PasswordFile)
+	password := strings.TrimRight(string(text), "\r\n")
+	switch c.Mechanism {
+	case "plain":
+		return append(options, kgo.SASL(plain.Auth{User: c.User, Pass: password}.AsMechanism())), err
+	case "scram-sha-256":
+		return append(options, kgo.SASL(scram.Auth{User: c.User, Pass: password}.AsSha256Mechanism())), err
+	}
+	return append(options, kgo.SASL(scram.Auth{User: c.User, Pass: password}.AsSha512Mechanism())), err
+}
+
+func (c kafkaCmd) checkTopic(ctx context.Context, kafka *kgo.Client) error {
+	found, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &c.Topic}}}).RequestWith(ctx, kafka)
+	if err != nil {
+		return err
+	}
+	for _, topic := range found.Topics {
+		err = errors.Join(err, kerr.ErrorForCode(topic.ErrorCode))
+	}
+	return err
+}
+
+// export lets a page's position be saved only once Kafka has confirmed all of its events.
+func (c kafkaCmd) export(j *job, kafka *kgo.Client, share *driftproof.Share) error {
+	ctx, cancel := j.finishing(share)
+	defer cancel()
+	for page, err := range share.Pages(driftproof.PageOptions{}) {
+		if err != nil {
+			return err
+		}
+		warnOfMissed(page)
+		records := make([]*kgo.Record, len(page.Events))
+		for i, e := range page.Events {
+			// The library would refuse only this record, and send the stream's later ones.
+			if len(e.Shard)+len(e.Subject)+len(e.Data)+recordOverhead > int(c.MaxBatchBytes) {
+				return fmt.Errorf("event %d of %s has %d bytes, which is too many for Kafka: raise max.message.bytes and --max-batch-bytes, or run `driftproof group skip`",
+					e.Seq, e.Shard, len(e.Data))
+			}
+			records[i] = recordOf(e)
+		}
+		if err := kafka.ProduceSync(ctx, records...).FirstErr(); err != nil {
+			return fmt.Errorf("producing to Kafka: %w", err)
+		}
+		j.progress.exported.Add(int64(len(records)))
+	}
+	return nil
+}
+
+func recordOf(e driftproof.Event) *kgo.Record {
+	r := &kgo.Record{Value: e.Data, Timestamp: e.Time,
+		Headers: []kgo.RecordHeader{{Key: shardHeader, Value: []byte(e.Shard)}, {Key: seqHeader, Value: strconv.AppendUint(nil, uint64(e.Seq), 10)}}}
+	if r.Value == nil {
+		r.Value = []byte{} // to Kafka, no value at all deletes the key
+	}
+	if e.Subject != "" {
+		r.Key = []byte(e.Subject)
+	}
+	return r
+}
+
+// byShard keeps each stream in one partition, and so in order. It hashes the shard's name as Kafka hashes a key.
+type byShard struct{ byKey kgo.Partitioner }
+
+func (p byShard) ForTopic(topic string) kgo.TopicPartitioner {
+	return shardsOfTopic{p.byKey.ForTopic(topic)}
+}
+
+type shardsOfTopic struct{ byKey kgo.TopicPartitioner }
+
+func (shardsOfTopic) RequiresConsistency(*kgo.Record) bool { return true }
+
+func (p shardsOfTopic) Partition(r *kgo.Record, n int) int {
+	return p.byKey.Partition(&kgo.Record{Key: r.Headers[0].Value}, n)
+}

@@ -1,0 +1,74 @@
+// Driftproof-export copies a consumer group to Kafka or to Parquet files. docs/guide/export.md describes it.
+//
+// It is a module of its own, so that users of the client get none of its dependencies.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/driftproof/driftproof"
+)
+
+type options struct {
+	Kafka   kafkaCmd   `cmd:"" help:"Copy each event to a Kafka topic, at least once."`
+	Parquet parquetCmd `cmd:"" help:"Copy each event to Parquet files, exactly once."`
+
+	Lease       time.Duration `default:"10s" help:"How long the shares of a copy that has died wait for another."`
+	ReportEvery time.Duration `default:"1m" help:"How often to log the rate and the lag."`
+}
+
+// A job is one copy of the program.
+type job struct {
+	options
+	ctx      context.Context
+	progress progress
+}
+
+// consume calls export for each share that this copy gets, until it is told to stop.
+func (j *job) consume(group string, export func(*driftproof.Share) error) error {
+	if j.ReportEvery <= 0 {
+		return errors.New("--report-every must be above zero")
+	}
+	client, err := driftproof.Dial(j.ctx, driftproof.Config{Lease: j.Lease})
+	if err != nil {
+		return err
+	}
+	go j.progress.report(j.ctx, client, group, j.ReportEvery)
+	return errors.Join(client.Consume(j.ctx, group, export), client.Close())
+}
+
+// finishing returns a context for the work that is in hand. It ends when the share may have gone to another copy.
+func (j *job) finishing(share *driftproof.Share) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stop := context.AfterFunc(share.Draining(), func() { time.AfterFunc(j.Lease, cancel) })
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+func warnOfMissed(page driftproof.FeedPage) {
+	for _, m := range page.Missed {
+		slog.Warn("the group has skipped events, which the export lacks", "shard", m.Shard, "before", m.Before)
+	}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	j := &job{ctx: ctx}
+	err := kong.Parse(&j.options, kong.Name("driftproof-export"),
+		kong.Description("Copies a consumer group to Kafka or to Parquet files. It finds the cluster through DRIFTPROOF_ADDR and the other variables of the client.")).Run(j)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "driftproof-export:", err)
+		os.Exit(1)
+	}
+}

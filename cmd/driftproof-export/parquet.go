@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+type parquetCmd struct {
+	Group string `arg:"" help:"The consumer group."`
+	To    string `arg:"" help:"A folder that exists, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION."`
+
+	FileMiB int64         `name:"file-mib" default:"128" help:"Close a share's file at about this size."`
+	FileAge time.Duration `default:"5m" help:"Close a share's file this long after its first event."`
+}
+
+func (c parquetCmd) Run(j *job) error {
+	if c.FileMiB < 1 || c.FileMiB > 1<<20 || c.FileAge <= 0 {
+		return errors.New("--file-mib must be from 1 to 1048576, and --file-age above zero")
+	}
+	to, err := openStore(j.ctx, c.To)
+	if err != nil {
+		return err
+	}
+	slog.Info("copying to Parquet files", "group", c.Group)
+	return j.consume(c.Group, func(share *driftproof.Share) error {
+		ctx, cancel := j.finishing(share)
+		defer cancel()
+		files, err := openSeries(ctx, to, share.Index())
+		if err != nil {
+			return err
+		}
+		e := &shareExport{parquetCmd: c, progress: &j.progress, share: share, files: files}
+		defer e.discard()
+		return e.run(ctx)
+	})
+}
+
+// shareExport writes the files of one grant.
+type shareExport struct {
+	parquetCmd
+	progress *progress
+	share    *driftproof.Share
+	files    *series
+
+	open *draft           // or nil
+	due  <-chan time.Time // when that is old enough
+}
+
+type pageOrError struct {
+	driftproof.FeedPage
+	err error
+}
+
+// pages reads in the background, since a file must close on time though no page comes.
+func (e *shareExport) pages(ctx context.Context) <-chan pageOrError {
+	pages, from := make(chan pageOrError), e.files.latest.Position
+	go func() {
+		defer close(pages)
+		for page, err := range e.share.PagesFrom(from, driftproof.PageOptions{}) {
+			select {
+			case pages <- pageOrError{page, err}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return pages
+}
+
+func (e *shareExport) run(ctx context.Context) (err error) {
+	for pages := e.pages(ctx); err == nil; {
+		select {
+		case <-e.due:
+			err = e.store(ctx)
+		case page, more := <-pages:
+			if !more || page.err != nil {
+				return errors.Join(page.err, e.store(ctx))
+			} else if err = e.add(page.FeedPage); err == nil && e.open != nil && e.open.size() >= e.FileMiB<<20 {
+				err = e.store(ctx)
+			}
+		}
+	}
+	return err
+}
+
+func (e *shareExport) add(page driftproof.FeedPage) (err error) {
+	if warnOfMissed(page); e.open == nil {
+		if len(page.Events) == 0 {
+			return nil
+		} else if e.open, err = newDraft(); err != nil {
+			return err
+		}
+		e.due = time.After(e.FileAge)
+		e.progress.unwritten.Store(e, time.Now())
+	}
+	return e.open.add(page)
+}
+
+func (e *shareExport) store(ctx context.Context) error {
+	if e.open == nil {
+		return nil
+	} else if !e.share.Held() { // the next file may have been written, and taken away since
+		return fmt.Errorf("%s is not held, so its next holder will write these events", e.share.Name())
+	}
+	defer e.discard()
+	err := e.files.add(ctx, e.open)
+	if err == nil {
+		e.progress.exported.Add(e.open.events)
+	}
+	return err
+}
+
+func (e *shareExport) discard() {
+	if e.open != nil {
+		e.open.close()
+		e.open, e.due = nil, nil
+		e.progress.unwritten.Delete(e)
+	}
+}
