@@ -56,6 +56,8 @@ The last column marks each entry whose design has been replaced since.
 | [eased-promises](eased-promises.md) | Six promises that had been reworded: which are restored, and why the others cannot be | |
 | [dealing-by-load](dealing-by-load.md) | Weights for busy shards, and two moves at most in a rolling deploy | |
 | [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
+| [backlog](backlog.md) | How far a block is behind its inbox, with no new format | |
+| [export](export.md) | Copying a group to Kafka, and to Parquet files exactly once | |
 | [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |
 | [taken-events](taken-events.md) | One rule for closing, the order of waiting calls and repeats, in all four clients | |
 | [subjects](subjects.md) | Where an event's subject lies, so that events without one cost nothing | |
