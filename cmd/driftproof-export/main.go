@@ -16,7 +16,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
+
+var system clock.System
 
 type options struct {
 	Kafka   kafkaCmd   `cmd:"" help:"Copy each event to a Kafka topic, at least once."`
@@ -49,7 +52,7 @@ func (j *job) consume(group string, export func(*driftproof.Share) error) error 
 // finishing returns a context for the work that is in hand. It ends when the share may have gone to another copy.
 func (j *job) finishing(share *driftproof.Share) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.Background())
-	stop := context.AfterFunc(share.Draining(), func() { time.AfterFunc(j.Lease, cancel) })
+	stop := context.AfterFunc(share.Draining(), func() { system.AfterFunc(j.Lease, cancel) })
 	return ctx, func() {
 		stop()
 		cancel()

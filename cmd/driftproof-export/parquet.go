@@ -47,8 +47,8 @@ type shareExport struct {
 	share    *driftproof.Share
 	files    *series
 
-	open *draft           // or nil
-	due  <-chan time.Time // when that is old enough
+	open *draft          // or nil
+	due  <-chan struct{} // is closed when that is old enough
 }
 
 type pageOrError struct {
@@ -95,8 +95,10 @@ func (e *shareExport) add(page driftproof.FeedPage) (err error) {
 		} else if e.open, err = newDraft(); err != nil {
 			return err
 		}
-		e.due = time.After(e.FileAge)
-		e.progress.unwritten.Store(e, time.Now())
+		due := make(chan struct{})
+		e.due = due
+		system.AfterFunc(e.FileAge, func() { close(due) })
+		e.progress.unwritten.Store(e, system.Now())
 	}
 	return e.open.add(page)
 }
