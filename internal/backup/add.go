@@ -47,7 +47,7 @@ const inheritedErasure = state.Origin
 
 // Add takes a backup of a cluster, from the first source that gives it. It copies only the runs that the newest
 // chain lacks, or with full begins a new chain. The runs that it stores count for the next call even if it fails.
-// It succeeds only once it has read all that the backup needs from the repository.
+// It succeeds only once it has read all that the backup needs from the repository, or with NewOnly has found the earlier files listed.
 func (r Repository) Add(ctx context.Context, cluster string, full bool, sources []Source) (Added, error) {
 	l, err := r.list(ctx)
 	if err != nil {
@@ -183,7 +183,7 @@ func (a *adding) checkAll(ctx context.Context) error {
 		if !slices.ContainsFunc(l.states, func(o object) bool { return o.ID == a.ID }) {
 			return fmt.Errorf("the repository does not list its state: %w", fs.ErrNotExist)
 		}
-		_, err := a.soundPaths(ctx, l, a.ID, a.Sets, everyRun)
+		_, err := a.soundPaths(ctx, l, a.ID, a.Sets, func(object) bool { return !a.NewOnly })
 		return err
 	}
 	err := a.withListing(ctx, check)

@@ -83,7 +83,7 @@ func FuzzAdd(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sum := sha256.Sum256(data)
 		data = append(bytes.Clone(data), sum[:]...)
-		r := Repository{archive.New(archive.Folder{FS: disk.NewMem(nil)}, clock.System{}), func() (Scratch, error) { return disk.NewMem(nil).Create("scratch") }}
+		r := Repository{Objects: archive.New(archive.Folder{FS: disk.NewMem(nil)}, clock.System{}), Scratch: func() (Scratch, error) { return disk.NewMem(nil).Create("scratch") }}
 		_, err := r.Add(t.Context(), m.Cluster, false, []Source{func(_ context.Context, _ Reach, read func(io.Reader) error) error { return read(bytes.NewReader(data)) }})
 		if err == nil || bytes.Equal(data[:len(data)-sha256.Size], kept[:len(kept)-sha256.Size]) {
 			_, err := r.Prune(t.Context(), 1)

@@ -18,6 +18,9 @@ type Repository struct {
 	Objects *archive.Archive
 	// Scratch makes a file in which an object waits until it is whole and checked.
 	Scratch func() (Scratch, error)
+	// NewOnly has Add read back only what it stores, so that a backup costs what has changed. It is off by default, since damage in an
+	// earlier file then goes unnoticed. Turn it on once reading everything takes too long: see journal/a-year-of-objects.md.
+	NewOnly bool
 }
 
 // Scratch is a file that lasts until it is closed.

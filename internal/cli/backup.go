@@ -30,6 +30,7 @@ type backupCmd struct {
 	File      string `arg:"" optional:"" help:"A new file, or - for standard output."`
 	To        string `placeholder:"REPOSITORY" help:"In place of a file: a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION. Only what it lacks is copied."`
 	Full      bool   `help:"With --to, copy everything again, and share nothing with the earlier backups."`
+	NewOnly   bool   `help:"With --to, read back only the new files. Missing old files are still noticed, but damaged ones only by restore --check."`
 	NewFolder bool   `help:"Confirm that a folder with no backup yet is the right one, with any share mounted. Give it once, and never from a timer."`
 	Server    uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is healthy."`
 }
@@ -56,6 +57,8 @@ func (c backupCmd) Validate() error {
 		return fmt.Errorf("did you mean `driftproof backups %s`? For a file of that name, write ./%[1]s", c.File)
 	case c.Full && c.To == "":
 		return errors.New("--full goes with --to: a file always holds everything")
+	case c.NewOnly && c.To == "":
+		return errors.New("--new-only goes with --to: a file has no old part")
 	}
 	return nil
 }
@@ -138,6 +141,7 @@ func (c backupCmd) toRepository(a *app, cluster string, doors []string) error {
 			return a.download(door, has, read)
 		})
 	}
+	repository.NewOnly = c.NewOnly
 	added, err := repository.Add(a.ctx, cluster, c.Full, sources)
 	if err != nil && a.ctx.Err() != nil {
 		return errInterrupted

@@ -130,6 +130,21 @@ func TestABackupDoesNotBuildOnADamagedRun(t *testing.T) {
 	restorable(t, folder)
 }
 
+func TestABackupOfWhatIsNewReadsNoEarlierRunAndNoticesAMissingOne(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	folder, _ := c.chainOf(2)
+	oldest, repository := named(folder, ".run")[0], inMemory(folder)
+	repository.NewOnly = true
+	check(t, folder.Corrupt(oldest, 100, 8))
+	if added := c.mustAdd(repository, false); added.Damage != nil {
+		t.Errorf("it has read an earlier run: %v", added.Damage)
+	}
+	check(t, folder.Remove(oldest))
+	c.mustAdd(repository, false)
+	mustPrune(t, inMemory(folder), 1)
+	restorable(t, folder)
+}
+
 func TestABackupStoresAgainWhatWasStoredWrongly(t *testing.T) {
 	c := startSets(t, local.Config{Servers: 1})
 	churn(t, c.client())
