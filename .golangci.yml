@@ -12,7 +12,7 @@ linters:
           msg: all time goes through internal/sys/clock
         - pattern: '^context\.With(Timeout|Deadline)(Cause)?$'
           msg: all time goes through internal/sys/clock
-        - pattern: '^(catalog\.Catalog\.(Install|Abandon|Punch|Reject|Remove|RemoveAbandoned|Sweep)|bundlelog\.Log\.(Drop|Purge)|archive\.Archive\.Delete(Versions)?)$'
+        - pattern: '^(catalog\.Catalog\.(Install|Abandon|Evict|Punch|Reject|Remove|RemoveAbandoned|Sweep)|bundlelog\.Log\.(Drop|Purge)|archive\.Archive\.Delete(Versions)?)$'
           msg: only internal/storage/gate.go removes or replaces events
   exclusions:
     presets: [std-error-handling]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"strings"
 	"time"
@@ -16,12 +17,13 @@ import (
 
 // archiveFlags set up a server's object storage.
 type archiveFlags struct {
-	Archive      string `env:"DRIFTPROOF_ARCHIVE" file:"or URL" placeholder:"URL" help:"Attach this archive if the cluster has none: s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or a folder that all nodes share. The same on every server and storage node. See 'driftproof archive'."`
-	ArchiveAfter age    `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
+	Archive      string   `env:"DRIFTPROOF_ARCHIVE" file:"or URL" placeholder:"URL" help:"Attach this archive if the cluster has none: s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or a folder that all nodes share. The same on every server and storage node. See 'driftproof archive'."`
+	ArchiveAfter age      `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
+	IndexCache   byteSize `env:"DRIFTPROOF_INDEX_CACHE" default:"50GB" placeholder:"SIZE" help:"Keep this much of the archived runs' indexes on the local disk. The rest is read from the archive. The default is 50GB."`
 }
 
 func (f archiveFlags) storageOptions(cluster string) (o storage.Options, err error) {
-	o.KeepLocal = time.Duration(f.ArchiveAfter)
+	o.KeepLocal, o.IndexCache = time.Duration(f.ArchiveAfter), max(int64(min(f.IndexCache, math.MaxInt64)), 1)
 	o.OpenBucket = func(address string, folder uint32) (archive.Bucket, error) {
 		return archive.OpenBucket(address, archive.FolderName(cluster, folder))
 	}

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"context"
+
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -17,36 +20,40 @@ type Ended struct {
 func (e Ended) NextMayBeLost() bool { return e.LostThrough != 0 && e.LostThrough >= e.Index }
 
 // lastEnded looks back from a log index. It can say that there is no range only if it has every run.
-func (s *set) lastEnded(l *layout, through uint64, id wire.ShardID, token wire.Token) (last Ended, _ error) {
+func (s *set) lastEnded(ctx context.Context, l *layout, through uint64, id wire.ShardID, token wire.Token) (last Ended, err error) {
+	// Once the search has come to the archive, it reads only these.
+	var chosen []locator.Candidate
+	asked := false
 	for through > catalog.Origin && last.Token == 0 {
 		if w, _ := l.window(through - 1); w != nil {
 			last.Range, through = w.LastEnded(id, token), w.After
-		} else if r, ok := l.runs.Next(through - 1); !ok {
-			return Ended{}, errMissing(through)
-		} else if h, err := s.catalog.Hold(r); err != nil {
-			return Ended{}, err
-		} else {
-			last.Range, err = h.LastEnded(id, token)
-			last.LostThrough = max(last.LostThrough, lastStandIn(r.Extent, h.Cuts()))
-			if h.Release(); err != nil {
-				return Ended{}, err
-			}
-			through = r.After
+			continue
 		}
+		r, ok := l.runs.Next(through - 1)
+		if !ok {
+			return Ended{}, errMissing(through)
+		} else if r.Archived && !asked && s.locators.Through() > 0 {
+			if chosen, err = s.locators.Ended(ctx, l.runs, id, token, through); err != nil {
+				return Ended{}, refusedAside(err)
+			}
+			asked = true
+		}
+		if n := len(chosen) - 1; asked && (n < 0 || l.runs[chosen[n].At].After < r.After) {
+			through = r.After
+			continue
+		} else if asked {
+			chosen = chosen[:n]
+		}
+		h, err := s.hold(ctx, r)
+		if err != nil {
+			return Ended{}, err
+		}
+		last.Range, err = s.indexOf(ctx, h, s.blocks(ctx, r, h, oneStream)).LastEnded(id, token)
+		last.LostThrough = max(last.LostThrough, run.LastStandIn(r.Extent, h.Cuts(), topLevel))
+		if h.Release(); err != nil {
+			return Ended{}, err
+		}
+		through = r.After
 	}
 	return last, nil
-}
-
-// lastStandIn returns where the last stand-in ends that a run is, or has been merged from, or else 0. Only a stand-in is of the
-// top level and has no cut inside, except for runs of format 1, which have no digest and record no cuts.
-func lastStandIn(whole run.Extent, cuts []run.Cut) uint64 {
-	end := run.Cut{Index: whole.Through, Digest: whole.Digest, Level: whole.Level}
-	for i := len(cuts); ; i-- {
-		if end.Level >= topLevel && end.Digest != 0 && (i == 0 || cuts[i-1].Level >= topLevel) {
-			return end.Index
-		} else if i == 0 {
-			return 0
-		}
-		end = cuts[i-1]
-	}
 }

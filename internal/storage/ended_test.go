@@ -25,11 +25,11 @@ func TestAStandInIsFoundInARunThatItWasMergedInto(t *testing.T) {
 			cuts = append(cuts, run.Cut{Index: uint64(i + 1), Digest: 1, Level: level})
 		}
 		end := cuts[len(cuts)-1]
-		if got := lastStandIn(run.Extent{Through: end.Index, Digest: 1, Level: end.Level}, cuts[:len(cuts)-1]); got != c.want {
+		if got := run.LastStandIn(run.Extent{Through: end.Index, Digest: 1, Level: end.Level}, cuts[:len(cuts)-1], topLevel); got != c.want {
 			t.Errorf("%s: got %d, not %d", name, got, c.want)
 		}
 	}
-	if got := lastStandIn(run.Extent{Through: 9, Level: topLevel}, nil); got != 0 {
+	if got := run.LastStandIn(run.Extent{Through: 9, Level: topLevel}, nil, topLevel); got != 0 {
 		t.Errorf("a merged run of format 1 gave %d", got)
 	}
 }
@@ -46,7 +46,7 @@ func TestAStandInIsFoundAfterAMergeWithTheWindowBeforeIt(t *testing.T) {
 	must(t, n.node.StandIn(t.Context(), 0, salvage.Holding{Extent: lost}))
 	_, err := n.rewrite(t.Context(), n.runs()[:2], topLevel, nil)
 	must(t, err)
-	if found, err := n.lastEnded(&layout{runs: n.runs()}, lost.Through, 0, 0); err != nil || found.LostThrough != lost.Through {
+	if found, err := n.lastEnded(t.Context(), &layout{runs: n.runs()}, lost.Through, 0, 0); err != nil || found.LostThrough != lost.Through {
 		t.Errorf("the search gave %+v (%v), and the stand-in ended at %d", found, err, lost.Through)
 	}
 }

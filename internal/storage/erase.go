@@ -33,6 +33,8 @@ const sparePause = 20 * time.Millisecond
 
 // erasure is a node's part in a set's erasures.
 type erasure struct {
+	// locators is the latest that this node has seen end for the archive's locators.
+	locators atomic.Uint64
 	// ended is as in erasedFile, and asked is the latest erasure in the ledger.
 	ended, asked atomic.Uint64
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
@@ -169,7 +171,7 @@ func (r round) erase() error {
 	e := l.state.GetErasure()
 	index := e.GetIndex()
 	onDisk := r.erasure.ended.Load() != index
-	inArchive := r.Lead && e.GetDone() != index && r.archiver.Erased() != index
+	inArchive := r.Lead && e.GetDone() != index && r.archiveErased() != index
 	// The caller's trims may be those of a state from before the request.
 	if index == 0 || r.Erase != index || !l.chain.Current || !onDisk && !inArchive {
 		return r.problems.report(erasingRuns, nil)
@@ -186,11 +188,13 @@ func (r round) erase() error {
 	case failure != nil:
 	case onDisk:
 		failure = r.endOnDisk(r.ctx, e)
+	case e.GetDisks() == index && r.archiver.Erased() == index:
+		failure = r.eraseLocators(r.ctx, index)
 	case e.GetDisks() == index: // no node has anything else to upload any more
 		for _, stray := range r.archiver.UnsoundStrays() {
 			failure = cmp.Or(failure, r.supersede(index, stray, trims()))
 		}
-		failure = cmp.Or(failure, r.archiver.EndErasure(r.ctx, index, r.First))
+		failure = cmp.Or(failure, r.archiver.EndErasure(r.ctx, index, r.First), r.eraseLocators(r.ctx, index))
 	}
 	return r.problems.report(erasingRuns, failure)
 }
@@ -286,7 +290,7 @@ func (s *set) endOnDisk(ctx context.Context, e *pb.ErasureState) error {
 		return nil
 	}
 	// A lost history's runs may hold the same payloads at any index. They are on their way to the folder of abandoned runs.
-	if e.GetDisks() != index && s.hasRefutedRuns() {
+	if e.GetDisks() != index && s.hasRefutedRuns() || s.stopsIndexing(index) {
 		return nil
 	}
 	if err := s.archiver.CheckUnattached(ctx); err != nil {

@@ -79,6 +79,31 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 	return nil
 }
 
+// evictIndex empties the index of an archived run, once the object's own has read back sound. Until then it may be the only one.
+func (s *set) evictIndex(ctx context.Context, r catalog.Run) error {
+	stored, err := run.OpenObject(r.Info, s.archiver.Object(ctx, r.Info, true))
+	if err == nil {
+		err = stored.Verify(ctx, nil)
+	}
+	if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
+		s.repairer.Suspect(failed)
+	}
+	if err = cmp.Or(err, s.allow(func(l *layout) bool { return r.Through <= l.chain.Sealed && s.node.atVersion7() })); err != nil {
+		return err
+	}
+	return s.catalog.Evict(r)
+}
+
+// forgetUnindexed removes an empty file, which is all that the node has of a run whose object is lost.
+func (s *set) forgetUnindexed(r catalog.Run) error {
+	defer s.runsChanged()
+	if err := s.allow(func(*layout) bool { return !s.catalog.HasIndex(r) }); err != nil {
+		return err
+	}
+	s.catalog.NoteLost(r.Info)
+	return s.catalog.Remove(r)
+}
+
 // setAsideWrong moves a run that differs from its window's bundles to the folder of abandoned runs. A sealed run has
 // passed that check at a majority, and may differ because it has been trimmed since.
 func (s *set) setAsideWrong(r catalog.Run) error {

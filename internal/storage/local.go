@@ -206,7 +206,7 @@ func (h local) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Tok
 	s, err := h.reach(ctx, at)
 	if err == nil {
 		err = s.serve(ctx, func(l *layout) (err error) {
-			last, err = s.lastEnded(l, at.Index, id, token)
+			last, err = s.lastEnded(ctx, l, at.Index, id, token)
 			return err
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
@@ -52,6 +53,9 @@ type pager struct {
 	at          *pb.FeedPlace // always exactly after what has been yielded
 	bytes, work int
 	yieldedAt   int // in work
+	// archived says that the page has got on in the archive. It then also ends by time.
+	archived bool
+	began    clock.Instant
 
 	// What is known of the stream looked at last.
 	shard          wire.ShardID
@@ -69,7 +73,7 @@ func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink)
 	goal := q.Goal
 	q.Goal, q.Bytes, q.NameBytes = min(goal, latest), min(cmp.Or(q.Bytes, pageBytes), maxPageBytes), cmp.Or(q.NameBytes, wire.MaxNameBytes)
 	s.node.cache.MakeRoom(q.Share.Of)
-	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
+	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, began: s.cfg.Clock.Now(), at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
 		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}
 	_, p.labels = to.(LabelSink)
 	// What came before a failure is delivered. The next page meets the failure again.
@@ -83,6 +87,10 @@ func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink)
 }
 
 func (p *pager) full() bool {
+	return p.isFilled() || p.archived && p.cfg.Clock.Now().Sub(p.began) >= feedPageTime
+}
+
+func (p *pager) isFilled() bool {
 	if p.work-p.yieldedAt >= yieldWork {
 		p.yieldedAt = p.work
 		if turns.Yield(p.ctx) != nil { // nobody wants the page any more
@@ -150,6 +158,8 @@ func (p *pager) advance(l *layout) (err error) {
 			if err = p.inLogOrder(w, min(p.Goal, end)); err != nil && inRun {
 				p.at.Through, err = min(r.Through, p.Goal), nil
 			}
+		case inRun && p.Subject != "" && r.Archived:
+			err = p.fewInArchive(l)
 		case inRun && p.Subject != "":
 			err = p.fewInRun(l, r)
 		case inRun:
@@ -247,7 +257,7 @@ func (p *pager) inRunOrder(l *layout) error {
 			run.Merge(parts...).Close()
 			return err
 		}
-		p.work += runWork
+		p.work, p.archived = p.work+runWork, p.archived || ss.list[i].run.Archived
 		if parts = append(parts, p.seekIn(c.Spans)); i == 0 {
 			p.at.Milli = max(p.at.Milli, c.StartMilli)
 		}

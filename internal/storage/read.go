@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,7 +9,9 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/storage/rebuilt"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 )
 
@@ -25,6 +28,8 @@ type streamRead struct {
 	// With a subject, passed is the last event before from, if that has another and the caller has yet to be told.
 	subject string
 	passed  Event
+	// bytes is about what it has given. Of its last archived run that was perRun, and its last batch could have width runs.
+	bytes, perRun, width int
 }
 
 func errTrimmedBefore(seq, first wire.Seq) error {
@@ -40,23 +45,56 @@ func (r *streamRead) read(l *layout) error {
 		return err
 	}
 	runs := l.runs.Overlap(catalog.Origin, r.last)
+	// The runs on the disk come first, so that a read of recent events asks nothing of the archive.
+	recent := r.firstRecent(runs)
 	for r.from < r.end {
-		before := r.from
-		i, found, err := r.locate(runs)
-		for ; found && err == nil && i < len(runs) && r.from < r.end; i++ {
-			found, err = r.fromRun(runs[i])
+		before, rt := r.from, route{runs: runs[recent:]}
+		i, lies, err := r.locate(rt)
+		if lies == later && recent > 0 {
+			var failed error
+			if rt, failed = r.routeThrough(l, runs[recent-1].Through); failed == nil {
+				i, lies, failed = r.locate(rt)
+			}
+			err = cmp.Or(failed, err)
 		}
-		if err == nil {
-			err = r.fromWindows(l)
+		if lies == holds {
+			err = r.follow(rt, i)
 		}
-		if err != nil {
+		if err != nil || r.isDue() {
 			return err
-		}
-		if r.from == before {
+		} else if err := r.fromWindows(l); err != nil {
+			return err
+		} else if r.from == before {
 			break
 		}
 	}
 	return r.noneMissing(l)
+}
+
+// firstRecent returns the position after the last archived run.
+func (s *set) firstRecent(runs catalog.Runs) (at int) {
+	if s.node.archive.Any() {
+		for at = len(runs); at > 0 && !runs[at-1].Archived; {
+			at--
+		}
+	}
+	return at
+}
+
+// isDue reports whether the read has waited for the archive, and should end its page with what it has.
+func (r *streamRead) isDue() bool { return r.width > 0 && r.gave && PageIsDue(r.ctx) }
+
+// follow reads a route from its i-th run on, for as long as the events follow each other.
+func (r *streamRead) follow(rt route, i int) (err error) {
+	for more := true; more && err == nil && i < rt.len() && r.from < r.end && !r.isDue(); {
+		if in, _ := rt.at(i); in.Archived {
+			i, more, err = r.fromArchive(rt, i)
+		} else {
+			more, err = r.fromRun(in)
+			i++
+		}
+	}
+	return err
 }
 
 // noneMissing fails if the next event may be in a stretch of the log that this node lacks.
@@ -97,7 +135,7 @@ func (r *streamRead) give(e Event) bool {
 	case !e.IsAbout(r.subject):
 		r.passOver(e.Seq+1, e.Index)
 	case r.tellPassed():
-		if r.from, r.gave = r.from+1, true; !r.yield(e) {
+		if r.from, r.gave, r.bytes = r.from+1, true, r.bytes+len(e.Data)+leastEventCost; !r.yield(e) {
 			r.from = r.end
 		}
 	}
@@ -174,9 +212,19 @@ func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
 	defer c.Close()
 	if r.subject != "" {
 		c.LookUp(r.subject, false)
-		defer r.tellPassed()
 	}
-	for r.from < r.end && c.Next() && c.Span().Shard == r.id {
+	return r.fromSpans(c.FileCursor, 0)
+}
+
+// passes reports whether a cursor's span need not be read, since it lacks the subject. Its block has the index of any event but its last.
+func (r *streamRead) passes(c *run.FileCursor) bool {
+	return r.subject != "" && !c.MayBeAbout() && c.Span().End <= r.end
+}
+
+// fromSpans is fromRun, given a cursor. It stops before the span that begins at until.
+func (r *streamRead) fromSpans(c *run.FileCursor, until wire.Seq) (more bool, _ error) {
+	defer r.tellPassed()
+	for r.from < r.end && r.from != until && c.Next() && c.Span().Shard == r.id {
 		span := c.Span()
 		if span.First > r.from {
 			return false, nil
@@ -186,7 +234,7 @@ func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
 			continue
 		} else if span.Trimmed {
 			return false, errTrimmedBefore(r.from, span.End)
-		} else if r.subject != "" && !c.MayBeAbout() && span.End <= r.end { // or else the index of the last wanted event is in the block
+		} else if r.passes(c) {
 			r.passOver(span.End, span.LastIndex)
 			continue
 		}
@@ -213,32 +261,48 @@ const (
 
 // locate finds the run that holds the next event. Most reads are of recent events, so it goes back
 // from the newest run in growing steps, and then bisects. A run that lacks the stream tells nothing,
-// and the next newer one is asked instead.
-func (r *streamRead) locate(runs catalog.Runs) (_ int, found bool, _ error) {
-	var failure error // a run that cannot be read need not be the one that is needed
-	for lo, hi, step := 0, len(runs), 1; lo < hi; step = min(2*step, len(runs)) {
+// and the next newer one is asked instead. If none holds the event, the runs count as later unless one is earlier.
+func (r *streamRead) locate(rt route) (_ int, all side, _ error) {
+	var failure error     // a run that cannot be read need not be the one that is needed
+	if rt.chosen != nil { // it begins where the locators say that the event is
+		if _, first := rt.at(0); first.Located != nil {
+			if lies, _ := r.look(rt.at(0)); lies == holds {
+				return 0, holds, nil
+			}
+		}
+	}
+	all = later
+	for lo, hi, step := 0, rt.len(), 1; lo < hi; step = min(2*step, rt.len()) {
 		probe, lies := max(hi-step, (lo+hi)/2), none
 		i := probe
 		for ; i < hi && lies == none; i++ {
 			var err error
-			if lies, err = r.look(runs[i]); err != nil {
+			if lies, err = r.look(rt.at(i)); err != nil {
 				failure = err
 			}
 		}
 		switch lies {
 		case holds:
-			return i - 1, true, nil
+			return i - 1, holds, nil
 		case earlier:
-			lo = i
+			lo, all = i, earlier
 		case none, later:
 			hi = probe
 		}
 	}
-	return 0, false, failure
+	return 0, all, failure
 }
 
 // look reads at most one page of a run's index.
-func (r *streamRead) look(in catalog.Run) (side, error) {
+func (r *streamRead) look(in catalog.Run, located locator.Candidate) (side, error) {
+	switch first, end, known := numbers(located); {
+	case r.from < first:
+		return later, nil
+	case known && r.from < end:
+		return holds, nil
+	case known:
+		return earlier, nil
+	}
 	c, may, err := r.seekStream(in)
 	if !may {
 		return none, err

@@ -44,6 +44,7 @@ func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
 	s.halt(errBehind)
 	s.mu.Unlock()
 	s.stopWork()
+	s.readObjectsWithin(ctx)
 	if err = s.enter(ctx, order); err == nil {
 		n.failingSince.Clear()
 	}
@@ -70,7 +71,7 @@ func (s *set) findOldTrims(ctx context.Context, order recovery.Order) error {
 		return err
 	} else if !s.layout.Load().chain.Current {
 		return unavailable(errors.New("it cannot tell yet which runs are of this history"))
-	} else if err := recovery.RollForward(ctx, recovery.Folder{Catalog: s.catalog, Logger: s.problems.logger, Lasts: s.node.failureLasts}, order, s.runs()); err != nil {
+	} else if err := recovery.RollForward(ctx, recovery.Folder{Catalog: s.catalog, Archive: recoveredArchive{s}, Logger: s.problems.logger, Lasts: s.node.failureLasts}, order, s.runs()); err != nil {
 		return err
 	}
 	return disk.WriteNumber(s.fs, oldTrimsFile, order.GetOldVouch())

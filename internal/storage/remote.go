@@ -215,6 +215,7 @@ func (h remoteSet) Find(ctx context.Context, at At, id wire.ShardID, subject str
 		if err != nil || len(r.Rest) == 0 {
 			return err
 		}
+		short := len(r.Rest) < frameBytes // it may have ended by time
 		for len(r.Rest) > 0 {
 			e := parseEvent(r)
 			e.Batch = parseFingerprint(r)
@@ -224,6 +225,9 @@ func (h remoteSet) Find(ctx context.Context, at At, id wire.ShardID, subject str
 			if from = e.Seq + 1; !yield(e) {
 				return nil
 			}
+		}
+		if short && PageIsDue(ctx) {
+			return nil
 		}
 	}
 	return nil

@@ -189,6 +189,8 @@ func (v salvagedSet) FetchAsItIs(ctx context.Context, from *pb.Member, r catalog
 	return v.s.node.blobs.Fetch(ctx, from, runBlob(v.s.id, 0, r), r.Bytes, dst)
 }
 
+func (v salvagedSet) Forget(r catalog.Run) error { return v.s.forgetUnindexed(r) }
+
 func (v salvagedSet) InstallUnerased(drafts ...*catalog.Draft) error {
 	return v.s.installUnerased(drafts)
 }

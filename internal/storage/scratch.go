@@ -43,7 +43,7 @@ func (s sparingScratch) WriteAt(b []byte, offset int64) (int, error) {
 	if free, err := s.fs.Free(); err != nil {
 		return 0, err
 	} else if free < s.leaves+uint64(len(b)) {
-		return 0, fmt.Errorf("the node's disk has only %d MiB free, which is too little for a backup's temporary file", free>>20)
+		return 0, fmt.Errorf("the node's disk has only %d MiB free, which is too little for a temporary file", free>>20)
 	}
 	return s.Scratch.WriteAt(b, offset)
 }

@@ -127,6 +127,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 	a, id := c.args, wire.ShardID(c.args.GetShard())
 	switch t {
 	case typeRead:
+		ctx := WithPage(ctx, c.node.cfg.Clock, frameBytes)
 		err := c.Find(ctx, c.at, id, a.GetSubject(), wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()), a.GetIndex(), func(e Event) bool {
 			if c.result = appendEvent(c.result, &e); a.GetFingerprints() {
 				c.result = appendFingerprint(c.result, e.Batch)

@@ -2,11 +2,13 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
@@ -49,12 +51,21 @@ func (f readersFile) ReadAt(b []byte, offset int64) (n int, _ error) {
 }
 
 // hold opens a run for a reader or a job.
-func (s *set) hold(ctx context.Context, r catalog.Run) (h *catalog.Handle, _ error) {
+func (s *set) hold(ctx context.Context, r catalog.Run) (*catalog.Handle, error) {
+	h, err := s.holdNearby(ctx, r)
+	if errors.Is(err, catalog.ErrNoIndex) {
+		return s.catalog.HoldWith(r, s.archiver.Object(ctx, r.Info, false))
+	}
+	return h, err
+}
+
+// holdNearby is hold, but gives catalog.ErrNoIndex in place of a request to the archive.
+func (s *set) holdNearby(ctx context.Context, r catalog.Run) (h *catalog.Handle, _ error) {
 	if !turns.Held(ctx) || s.node.slowReads.Load() <= 0 {
-		return s.catalog.Hold(r)
+		return s.catalog.HoldWith(r, nil)
 	}
 	err := s.node.onDisk(ctx, func() (err error) {
-		h, err = s.catalog.Hold(r)
+		h, err = s.catalog.HoldWith(r, nil)
 		return err
 	})
 	if err != nil && h != nil {
@@ -65,12 +76,19 @@ func (s *set) hold(ctx context.Context, r catalog.Run) (h *catalog.Handle, _ err
 
 // cursorIn returns a cursor that takes over the handle.
 func (s *set) cursorIn(ctx context.Context, r catalog.Run, h *catalog.Handle, how access, shard wire.ShardID, seq wire.Seq) runCursor {
-	index, blocks := h.Reader, s.blocks(ctx, r, h, how)
-	if turns.Held(ctx) {
-		index = index.Through(func(file io.ReaderAt) io.ReaderAt { return readersFile{s.node, ctx, file} })
-		if !r.Archived {
-			blocks = readersFile{s.node, ctx, blocks}
-		}
+	blocks := s.blocks(ctx, r, h, how)
+	if turns.Held(ctx) && !r.Archived {
+		blocks = readersFile{s.node, ctx, blocks}
 	}
-	return runCursor{index.Seek(blocks, shard, seq), h, blocks}
+	return runCursor{s.indexOf(ctx, h, blocks).Seek(blocks, shard, seq), h, blocks}
+}
+
+// indexOf returns a run's index as one caller reads it, given that caller's way to the run's blocks.
+func (s *set) indexOf(ctx context.Context, h *catalog.Handle, blocks io.ReaderAt) *run.Reader {
+	if h.InObject() {
+		return h.Through(func(io.ReaderAt) io.ReaderAt { return blocks })
+	} else if turns.Held(ctx) {
+		return h.Through(func(file io.ReaderAt) io.ReaderAt { return readersFile{s.node, ctx, file} })
+	}
+	return h.Reader
 }

@@ -14,21 +14,20 @@ import (
 // A parcel that has gone from shard to shard thus comes in the order in which it was scanned.
 const fewBlocks = 128
 
-// fewInRun takes the rest of a run in the order of the log. If that has too many of the subject's events, or the
-// feed must be told of some that are gone, it leaves it to the run's own order.
+// fewInRun takes the rest of a run on the node's disk.
 func (p *pager) fewInRun(l *layout, r catalog.Run) error {
-	through := min(r.Through, p.Goal)
-	if len(l.runs) > catalog.MaxOpen { // opening each would take ten times as long, and close those that are in use
+	if len(l.runs) > catalog.MaxOpen && len(l.runs.From(r.After)) > catalog.MaxOpen/2 {
+		// Opening each would take ten times as long, and close the newest, which are in use.
 		var lacks bool
 		var h run.Header
 		// A failure is met again below, where the run is read in full.
 		_ = p.node.onDisk(p.ctx, func() (err error) {
-			h, lacks, err = p.catalog.LacksSubject(r, p.Subject, !p.Fresh)
+			h, lacks, err = p.catalog.LacksSubject(r, p.Subject, !p.Fresh, nil)
 			return err
 		})
-		if lacks && through == r.Through {
+		if lacks {
 			p.work += runWork / 8
-			p.pass(through, h.EndMilli)
+			p.passRun(r, h.EndMilli)
 			return nil
 		}
 	}
@@ -36,8 +35,17 @@ func (p *pager) fewInRun(l *layout, r catalog.Run) error {
 	if err != nil {
 		return err
 	}
-	c := p.cursorIn(p.ctx, r, h, oneStream, 0, 0)
+	defer h.Release()
+	c := p.cursorIn(p.ctx, r, h, oneStream, 0, 0).FileCursor
+	c.LookUp(p.Subject, !p.Fresh)
+	return p.takeFew(c, r, h.Header().EndMilli)
+}
+
+// takeFew takes the rest of a run in the order of the log, and closes the cursor, which has looked up the subject. If the run has too many
+// of the subject's events, or the feed must be told of some that are gone, it leaves it to the run's own order.
+func (p *pager) takeFew(c *run.FileCursor, r catalog.Run, endMilli int64) error {
 	defer c.Close()
+	through := min(r.Through, p.Goal)
 	p.work += runWork
 	found, all, err := p.gather(c, through)
 	if err != nil {
@@ -54,17 +62,21 @@ func (p *pager) fewInRun(l *layout, r catalog.Run) error {
 		p.look(e.Shard)
 		p.deliver(e.Shard, e.Event)
 	}
-	var endMilli int64
-	if through == r.Through {
-		endMilli = h.Header().EndMilli
-	}
-	p.pass(through, endMilli)
+	p.passRun(r, endMilli)
 	return nil
 }
 
+// passRun moves to the end of a run, or to the goal if that comes first.
+func (p *pager) passRun(r catalog.Run, endMilli int64) {
+	if r.Through > p.Goal {
+		endMilli = 0
+	}
+	p.pass(min(r.Through, p.Goal), endMilli)
+}
+
 // gather copies out the events that the feed wants, and reports whether those are all.
-func (p *pager) gather(c runCursor, through uint64) (found []rebuilt.Event, all bool, _ error) {
-	if c.LookUp(p.Subject, !p.Fresh); c.BlocksAbout() > fewBlocks {
+func (p *pager) gather(c *run.FileCursor, through uint64) (found []rebuilt.Event, all bool, _ error) {
+	if c.BlocksAbout() > fewBlocks {
 		return nil, false, nil
 	}
 	for room := pageBytes; c.NextAbout(); {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A feed that is behind and finds nothing tells its position after this many turns.
-	emptyTurns = 16
+	// A feed that is behind and finds nothing tells its position after this many turns, or after this long.
+	emptyTurns, emptyTime = 16, 2 * time.Second
 	// A feed that has caught up and finds nothing pauses this long for each feed that waits, so that
 	// together they look at a bounded rate. But it pauses for no more than a quarter of what it has waited.
 	pausePerFeed = 200 * time.Microsecond
@@ -82,7 +82,8 @@ func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, er
 				return false, err
 			}
 			outdated := first && wake.Fired(grew) // by the wait for its turn
-			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || pollContext.Err() != nil)
+			over := behind == emptyTurns || behind > 0 && a.cfg.Clock.Now().Sub(began) >= emptyTime && !rest.GetCaughtUp() ||
+				rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || pollContext.Err() != nil)
 			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && f.cut == nil && !over {
 				return false, nil
 			}

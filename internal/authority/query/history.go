@@ -71,6 +71,8 @@ func (a Call) findEvents(ctx context.Context, s stream, subject string, from, en
 			return err
 		} else if from == before {
 			return a.unavailable(fmt.Sprintf("finds event %d of stream %d in no set", from, s.id))
+		} else if storage.PageIsDue(ctx) {
+			break
 		}
 	}
 	return nil

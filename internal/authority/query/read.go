@@ -148,7 +148,7 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest
 	_, err := a.admittedTo(s.eventSources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		var index uint64
 		var err error
-		next, index, err = a.readAbout(ctx, s, req.GetSubject(), from, end, func(e storage.Event) bool {
+		next, index, err = a.readAbout(storage.WithPage(ctx, a.cfg.Clock, a.pageBytes), s, req.GetSubject(), from, end, func(e storage.Event) bool {
 			p.body = appendEvent(p.body, readEvents, e)
 			return len(p.body) < a.pageBytes
 		})

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -70,6 +71,17 @@ func (ar *Archiver) deleteIf(ctx context.Context, name string, fact func(*pb.Set
 	return err
 }
 
+// deleteLocator deletes an object that holds no event. An old address that keeps it is left to the move.
+func (ar *Archiver) deleteLocator(ctx context.Context, name string) error {
+	at, err := ar.cfg.Places.current()
+	if err = cmp.Or(err, ar.allowIfCurrent()); err != nil {
+		return err
+	} else if !isOfALocator(name) {
+		return fmt.Errorf("%s is no locator", name)
+	}
+	return at.Delete(ctx, name)
+}
+
 // deleteOldVersions deletes, for an erasure, what a versioned bucket keeps of objects that were deleted or replaced.
 func (ar *Archiver) deleteOldVersions(ctx context.Context, at place, index uint64, match func(name string) bool) error {
 	if err := ar.set.AllowErasure(index); err != nil {
@@ -88,7 +100,7 @@ func (p place) deleteMoved(ctx context.Context, name string) error { return p.De
 
 // deleteLeftVersions deletes what a versioned bucket keeps of those, unless a missing object's events may be in it.
 func (p place) deleteLeftVersions(ctx context.Context, missing []string) error {
-	return sparingMissing(missing, isOfARun, func(match func(string) bool) error { return p.DeleteVersions(ctx, match) })
+	return sparingMissing(missing, isOfTheSets, func(match func(string) bool) error { return p.DeleteVersions(ctx, match) })
 }
 
 // deleteMarkers deletes the markers of earlier releases. They hold nothing, so a failure does not matter.

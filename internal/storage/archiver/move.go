@@ -106,10 +106,10 @@ func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)
 			return 0, false, p.copyAll(ctx, from, to, names, err)
 		}
 		return 0, false, clock.Sleep(ctx, p.cfg.Clock, firstRelistPause) // a store may go on listing it
-	} else if err := from.AbortUploads(ctx, isOfARun); err != nil {
+	} else if err := from.AbortUploads(ctx, isOfTheSets); err != nil {
 		return 0, false, err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !isOfARun(name) })
+	names = slices.DeleteFunc(names, func(name string) bool { return !isOfTheSets(name) }) // a locator is only deleted: its set has copied it, or makes another
 	var failure error
 	for i, name := range names {
 		remain(len(names) - i)

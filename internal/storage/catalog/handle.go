@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -19,10 +20,10 @@ const MaxOpen = 768
 // Handle is an open run. It stays readable after the run has been replaced.
 type Handle struct {
 	*run.Reader
-	// File reads the local file: the whole run, or the index of an archived one.
+	// File reads the whole run, or the index of an archived one. That is the local file, unless the index is InObject.
 	File *io.SectionReader
 
-	file disk.File
+	file io.Closer
 	refs atomic.Int32
 }
 
@@ -34,12 +35,19 @@ func (h *Handle) Release() {
 }
 
 // Hold opens a run. The caller releases it. Every failure is a *run.Error.
-func (c *Catalog) Hold(r Run) (*Handle, error) {
+func (c *Catalog) Hold(r Run) (*Handle, error) { return c.HoldWith(r, c.object(r.Info)) }
+
+// HoldWith is Hold for a caller that has its own way to the run's object. It is used only during the call, and only if the node has no
+// index of the run. If it is nil, that gives ErrNoIndex.
+func (c *Catalog) HoldWith(r Run, object io.ReaderAt) (*Handle, error) {
 	h, epoch := c.open.get(r)
 	if h != nil {
 		return h, nil
 	}
 	h, err := c.openFile(r, path.Join(Dir, r.File()), nil)
+	if object != nil && errors.Is(err, ErrNoIndex) {
+		h, err = c.openObject(r, object)
+	}
 	if err == nil && c.Has(r) {
 		c.open.put(r, h, epoch)
 	}
@@ -74,13 +82,16 @@ func (c *Catalog) openIn(dir string, r Run) (_ *io.SectionReader, release func()
 	return io.NewSectionReader(f, 0, min(size, r.Bytes)), release, nil
 }
 
-// LacksSubject is run.LacksSubject. It keeps nothing open.
-func (c *Catalog) LacksSubject(r Run, subject string, trims bool) (_ run.Header, lacks bool, _ error) {
+// LacksSubject is run.LacksSubject. It keeps nothing open. The object is read only if the node has no index of the run.
+func (c *Catalog) LacksSubject(r Run, subject string, trims bool, object io.ReaderAt) (_ run.Header, lacks bool, _ error) {
 	file, release, err := c.OpenUnchecked(r)
 	if err != nil {
 		return run.Header{}, false, err
 	}
 	defer release()
+	if file.Size() == 0 && object != nil {
+		return run.LacksSubject(r.Info, object, subject, trims)
+	}
 	return run.LacksSubject(r.Info, offsetReader{file, r.Bytes - file.Size(), nil}, subject, trims)
 }
 
@@ -97,6 +108,8 @@ func (c *Catalog) openFile(r Run, name string, pace func(int)) (_ *Handle, err e
 	size, err := f.Size()
 	if err == nil && (size > r.Bytes || size < r.Bytes && !r.Archived) {
 		err = fmt.Errorf("%w: its file has %d bytes", run.ErrDamaged, size)
+	} else if err == nil && size == 0 && r.Events > 0 {
+		err = ErrNoIndex
 	}
 	if err != nil {
 		return nil, &run.Error{Run: r.Info, Err: err}
@@ -136,6 +149,10 @@ type handles struct {
 	// changing is the run whose name is passing to another file.
 	changing Run
 	closed   bool
+	// objects is what ReadObjectsWith was last given.
+	objects atomic.Pointer[func(run.Info) io.ReaderAt]
+	// lost has a key for each run that NoteLost was given.
+	lost sync.Map
 }
 
 func newHandles() handles {

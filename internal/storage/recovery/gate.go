@@ -15,6 +15,9 @@ import (
 
 // finishPunch does the rewrite that a node had begun by punching a run. The new index then shows the trims, like any other's.
 func (e *entry) finishPunch(r catalog.Run) error {
+	if r.Archived {
+		return nil
+	}
 	h, err := e.Catalog.Hold(r)
 	if err != nil {
 		return err

@@ -151,7 +151,9 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 // isDamage reports whether a run is to be left to the repairer, which can work only once the folder has entered the epoch.
 // A failed read counts only if it lasts, since the run may otherwise be set aside without its first parts.
 func (e *entry) isDamage(r catalog.Run, err error) bool {
-	if failed, ok := errors.AsType[*run.Error](err); ok && errors.Is(err, syscall.EIO) && (!r.Archived || !failed.InBlock) {
+	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InObject {
+		return e.Archive.Lost(e.ctx, err)
+	} else if ok && errors.Is(err, syscall.EIO) && (!r.Archived || !failed.InBlock) {
 		return e.Lasts(failed)
 	}
 	return errors.Is(err, run.ErrDamaged)

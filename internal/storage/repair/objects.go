@@ -17,7 +17,7 @@ import (
 // MendObjects makes those copies.
 func (rp *Repairer) MendObjects(ctx context.Context) {
 	for _, r := range rp.Archiver.DamagedInIndex() {
-		if !slices.Contains(rp.Set.Settled(), r) || rp.Suspects(r) {
+		if !slices.Contains(rp.Set.Settled(), r) || rp.Suspects(r) || !rp.Catalog.HasIndex(r) {
 			continue
 		}
 		// Any failure leaves the object in the status. Damage in a block also ends the tries.

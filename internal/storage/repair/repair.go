@@ -141,7 +141,7 @@ func (rp *Repairer) Suspect(failed *run.Error) {
 	if r.Info != failed.Run {
 		return
 	}
-	if r.Archived && failed.InBlock {
+	if r.Archived && (failed.InBlock || failed.InObject) {
 		// No peer has another copy. The bytes may have been spoiled only on their way here.
 		rp.ForgetObjects()
 		rp.Archiver.NoteUnread(r, failed)

@@ -84,7 +84,9 @@ type Error struct {
 	Offset int64
 	// InBlock is false if the failure was in the index.
 	InBlock bool
-	Err     error
+	// InObject says that it was in an index which was read from the archive, and not from the node's own disk.
+	InObject bool
+	Err      error
 }
 
 func (e *Error) Error() string {

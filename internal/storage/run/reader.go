@@ -23,6 +23,8 @@ type Reader struct {
 	cuts         []Cut
 	filter       filter
 	summary      summary
+	top          int64 // where that begins
+	inObject     bool
 }
 
 // readFooter returns where the footer begins.
@@ -49,7 +51,18 @@ var errOtherName = damaged("the footer does not match the name")
 // Open reads the footer and the top of the run that info describes. It reads nothing before
 // IndexOffset, so the blocks may be kept elsewhere.
 func Open(info Info, index io.ReaderAt) (*Reader, error) {
-	r := &Reader{info: info, index: index}
+	return (&Reader{info: info, index: index}).open()
+}
+
+// OpenObject is Open for a run of which the node has no index. Its failures say so.
+func OpenObject(info Info, object io.ReaderAt) (*Reader, error) {
+	return (&Reader{info: info, index: object, inObject: true}).open()
+}
+
+// InObject reports whether the index is read from the archive.
+func (r *Reader) InObject() bool { return r.inObject }
+
+func (r *Reader) open() (*Reader, error) {
 	offset, err := r.readFooter()
 	if err != nil {
 		return nil, err
@@ -64,9 +77,10 @@ func Open(info Info, index io.ReaderAt) (*Reader, error) {
 	if f.IndexOffset < 0 || f.IndexOffset > offset-topSize {
 		return nil, r.fail(offset, errOtherName)
 	}
-	top, err := readChecked(index, nil, offset-topSize, int(topSize), f.TopSum)
+	r.top = offset - topSize
+	top, err := readChecked(r.index, nil, r.top, int(topSize), f.TopSum)
 	if err != nil {
-		return nil, r.fail(offset-topSize, err)
+		return nil, r.fail(r.top, err)
 	}
 	split := int(f.SpanPages) * pageRefSize
 	r.spans, r.ended, r.cuts, r.filter = top[:split], top[split:refsSize], make([]Cut, f.Cuts), top[filterEnd-int64(f.FilterBytes):filterEnd]
@@ -109,7 +123,7 @@ func (r *Reader) Header() Header { return r.footer.Header }
 func (r *Reader) IndexOffset() int64 { return r.footer.IndexOffset }
 
 func (r *Reader) fail(offset int64, err error) *Error {
-	return &Error{Run: r.info, Offset: offset, Err: err}
+	return &Error{Run: r.info, Offset: offset, InObject: r.inObject, Err: err}
 }
 
 func readFull(src io.ReaderAt, b []byte, offset int64) error {

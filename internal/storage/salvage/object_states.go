@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -71,4 +72,28 @@ func (s *Node) surveyUnfetched(ctx context.Context, l Layout, yield func(Holding
 		}
 	}
 	return nil
+}
+
+// forgetUnindexed drops the runs whose objects are lost, and of which the node has no index either. It has nothing of them but their
+// names, so it is then like a node that has never fetched them.
+func (s *Node) forgetUnindexed(ctx context.Context) error {
+	unindexed := slices.DeleteFunc(slices.Clone(s.Set.Runs()), s.Catalog.HasIndex)
+	if len(unindexed) == 0 {
+		return nil
+	}
+	objects, err := s.Archiver.Objects(ctx)
+	listed := map[string]bool{}
+	for _, o := range objects {
+		listed[o.Name] = true
+	}
+	for _, r := range unindexed {
+		if err != nil || listed[s.Archiver.ObjectName(r.Info)] && s.Archiver.Failure(r) == nil {
+			continue
+		}
+		var state ObjectState
+		if state, err = s.objectState(ctx, s.Archiver.Find(ctx, r.Info)); err == nil && state != ObjectFound {
+			err = s.Set.Forget(r)
+		}
+	}
+	return err
 }

@@ -48,6 +48,8 @@ type Set interface {
 	Abandoned(context.Context, *pb.Member) ([]Abandoned, error)
 	// InstallUnerased is Install for runs that may hold erased events. The node then does the latest erasure again.
 	InstallUnerased(...*catalog.Draft) error
+	// Forget drops an archived run whose file is empty.
+	Forget(catalog.Run) error
 
 	// Holds reports whether the node has a verdict's bundle, and LoadLocal reads it. A Loader turns to the peers too.
 	Holds(*pb.Verdict) bool

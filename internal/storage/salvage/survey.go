@@ -29,6 +29,9 @@ const (
 // Survey yields what the node's own disk holds, once its ledger has reached an index. It only lists the sealed runs that any other
 // node could read as well. It may repeat itself, and call yield concurrently.
 func (s *Node) Survey(ctx context.Context, through uint64, yield func(Holding)) error {
+	if err := s.forgetUnindexed(ctx); err != nil {
+		return err
+	}
 	return s.Set.Attempt(ctx, func(l Layout) error {
 		runs, err := s.surveyable(ctx, through, yield)
 		if err != nil {

@@ -38,6 +38,7 @@ func (n *node) useArchive(p *process, o *storage.Options) {
 		}
 	})
 	o.KeepLocal = time.Second
+	w.useLocators(o)
 	o.OpenBucket = func(address string, number uint32) (archive.Bucket, error) {
 		return archive.Folder{FS: folder, Dir: n.c.archiveFolder(address, number), Local: func() bool { return folder.drive != w.archive }}, nil
 	}
@@ -87,7 +88,8 @@ func (w *world) awaitMove(c *driftproof.Client) {
 	w.locked(func() {
 		folders := map[string]bool{}
 		for _, name := range w.archive.Files() {
-			if r, _ := parseObject(name); r.Events > 0 && strings.Contains(name, "@"+w.cluster.id) {
+			_, _, isLocator := locatorOf(name)
+			if r, _ := parseObject(name); (r.Events > 0 || isLocator) && strings.Contains(name, "@"+w.cluster.id) {
 				folders[path.Dir(name)] = true
 			}
 		}

@@ -123,7 +123,12 @@ func (m mount) Create(name string) (disk.File, error) { return m.open(changing, 
 func (m mount) Open(name string) (disk.File, error)   { return m.open(reading, m.drive.Open, name) }
 
 func (m mount) Remove(name string) error {
-	return m.do(changing, name, func() error { return m.checkKept(name, m.drive.Remove(name)) })
+	return m.do(changing, name, func() error {
+		if m.holdsNothing(name) {
+			return m.drive.Remove(name)
+		}
+		return m.checkKept(name, m.drive.Remove(name))
+	})
 }
 
 func (m mount) Rename(from, to string) error {

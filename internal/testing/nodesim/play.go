@@ -121,7 +121,9 @@ func (w *world) play() {
 	}
 	var erased map[string]bounds
 	if s.Deletes {
+		checkLocators := w.watchLocators()
 		w.within("an erasure", func() { erased = w.eraseAndSearch(d, c) })
+		checkLocators()
 		w.within("the cluster to be healthy after the erasure", w.awaitHealth)
 	}
 	w.locked(func() { w.readingBack = true })
