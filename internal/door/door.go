@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -66,8 +67,6 @@ type Config struct {
 type Voter interface {
 	// KeepPassSecret takes the secret that some server now has, which must outlast a restart.
 	KeepPassSecret(secret []byte)
-	// Overloaded reports whether the server has lately been short of time to apply the log.
-	Overloaded() bool
 	// InReadersTurn runs work within the readers' share of the server's cores. reader, which is comparable, says whose time it is.
 	InReadersTurn(ctx context.Context, reader any, work func() error) error
 	// Whole says why the server may lack what the cluster had a moment ago, or returns nil. It may wait for the leader.
@@ -110,6 +109,7 @@ type Door struct {
 	keyless       list.List // those of the others that have shown no key, oldest first
 	standbys      list.List // those that their clients have yet to use, likewise
 	places        keyPlaces
+	newcomers     Newcomers
 	welcome       *pb.Welcome
 	recoveryFloor uint64 // as in a Welcome
 	slowDoors     []string
@@ -129,7 +129,7 @@ func Start(cfg Config) *Door {
 	d.frameRoom.all = semaphore.NewWeighted(maxArriving)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
-		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg)
+		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg.Clock, runtime.GOMAXPROCS(0))
 	}
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
 	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, InServer: cfg.Server != 0})
@@ -214,9 +214,6 @@ func (d *Door) onBeat() {
 	d.upstream.OnBeat(now) // which passes on what the bundler has just measured
 	d.unread.recount()
 	d.tellMore()
-	if d.handshakes != nil {
-		d.handshakes.onBeat()
-	}
 	if now%beatsPerSecond == 0 {
 		d.onSecond(now)
 	}

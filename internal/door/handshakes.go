@@ -2,87 +2,79 @@ package door
 
 import (
 	"crypto/tls"
-	"math/bits"
 	"net"
-	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// handshakes keeps TLS handshakes to half of the cores. Thousands arrive together when another door fails. If they
-// all ran at once, this door would seem silent to the clients that it has, and they would leave for the next.
+// TLS handshakes get one part in handshakeShare of a door's cores. Thousands arrive together when a fleet starts or another door
+// fails. If they all ran at once, this door would seem silent to the clients that it has. See journal/handshake-share.md.
+const handshakeShare = 4
+
+// handshakeBurst of unused share is kept, so that a few handshakes never rest.
+const handshakeBurst = 50 * time.Millisecond
+
+// HandshakeShare keeps handshakes to their share. It has no clock or goroutine, so a simulation can run it.
+type HandshakeShare struct {
+	Cores     int
+	owed backlog
+}
+
+// Turns returns how many handshakes run at a time.
+func (s *HandshakeShare) Turns() int { return (s.Cores + handshakeShare - 1) / handshakeShare }
+
+// Rest returns the rest after a turn that was used for so long. The time is the clock's, so a process that is short of CPU
+// gives handshakes their share of what it gets. A pause of the process counts for no more than handshakeBurst.
+func (s *HandshakeShare) Rest(used time.Duration, now clock.Instant) time.Duration {
+	return max(s.owed.add(min(used, handshakeBurst)*handshakeShare/time.Duration(s.Cores), now)-handshakeBurst, 0)
+}
+
+// A backlog is an amount of time that runs down as the clock runs.
+type backlog struct {
+	left time.Duration
+	at   clock.Instant
+}
+
+func (b *backlog) add(more time.Duration, now clock.Instant) time.Duration {
+	b.left, b.at = max(b.left-max(now.Sub(b.at), 0), 0)+more, now
+	return b.left
+}
+
 type handshakes struct {
-	turns chan struct{}
-	voter Voter
-	clock clock.Clock // a steady one
-	pace  HandshakePace
+	turns, signers chan struct{}
+	clock          clock.Clock // a steady one
+
+	mu    sync.Mutex
+	share HandshakeShare
 }
 
-// HandshakePace says how long a turn at handshakes rests. It has no clock or goroutine, so a simulation can run it.
-type HandshakePace struct {
-	// These are OnBeat's.
-	beatAt  clock.Instant
-	late    uint16 // a bit for each of the latest beats
-	starved atomic.Bool
+func newHandshakes(clk clock.Clock, cores int) *handshakes {
+	h := &handshakes{clock: clock.Steady(clk), share: HandshakeShare{Cores: cores}}
+	h.turns, h.signers = make(chan struct{}, h.share.Turns()), make(chan struct{}, h.share.Turns())
+	return h
 }
 
-// HandshakeTurns returns how many handshakes run at a time.
-func HandshakeTurns(cores int) int { return max(cores/2, 1) }
-
-// While the door's server is overloaded, a turn rests for this many times as long as it was used. Handshakes then get a
-// sixteenth of the cores, and cannot starve the apply of the renewals whose lateness brings them.
-const restPerTurn, longestRest = 7, 50 * time.Millisecond
-
-// While the process is short of CPU, they get one part in starvedShare of the cores that it has by then.
-const starvedShare = 4
-
-// A handshake that has waited for longer is dropped. In a long queue, each would otherwise have its turn just as its
-// time to say hello ran out, and none would end.
-const longestWait = 3 * time.Second
-
-// The process is short of CPU if lateBeats of its last 16 beats came lateBy too late. One pause is not enough.
-const lateBeats, lateBy = 2, 10 * time.Millisecond
-
-func newHandshakes(cfg Config) *handshakes {
-	return &handshakes{turns: make(chan struct{}, HandshakeTurns(runtime.GOMAXPROCS(0))), voter: cfg.Voter, clock: clock.Steady(cfg.Clock)}
-}
-
-func (h *handshakes) onBeat() { h.pace.OnBeat(h.clock.Now()) }
-
-// OnBeat takes the time of each of the door's beats.
-func (p *HandshakePace) OnBeat(now clock.Instant) {
-	if p.late <<= 1; p.beatAt != 0 && now.Sub(p.beatAt) >= beat+lateBy {
-		p.late |= 1
+// begin calls waits if no turn is free.
+func (h *handshakes) begin(waits func()) clock.Instant {
+	select {
+	case h.turns <- struct{}{}:
+	default:
+		waits()
+		h.turns <- struct{}{}
 	}
-	p.beatAt = now
-	p.starved.Store(bits.OnesCount16(p.late) >= lateBeats)
-}
-
-// Rest returns the rest after a turn that was used for so long. overloaded is the word of the door's server.
-func (p *HandshakePace) Rest(used time.Duration, turns, cores int, overloaded bool) time.Duration {
-	times := 0
-	if p.starved.Load() {
-		times = max(starvedShare*turns/cores-1, 0)
-	}
-	if overloaded {
-		times = max(times, restPerTurn)
-	}
-	return min(time.Duration(times)*used, longestRest)
-}
-
-// Drops reports whether a handshake has waited too long for its turn.
-func (*HandshakePace) Drops(waited time.Duration) bool { return waited > longestWait }
-
-func (h *handshakes) begin() clock.Instant {
-	h.turns <- struct{}{}
 	return h.clock.Now()
 }
 
 func (h *handshakes) end(began clock.Instant) {
-	rest := h.pace.Rest(h.clock.Now().Sub(began), cap(h.turns), runtime.GOMAXPROCS(0), h.voter != nil && h.voter.Overloaded())
+	now := h.clock.Now()
+	h.mu.Lock()
+	rest := h.share.Rest(now.Sub(began), now)
+	h.mu.Unlock()
 	if rest <= 0 {
 		<-h.turns
 		return
@@ -97,7 +89,13 @@ type pacedConn struct {
 	handshakes *handshakes
 	began      clock.Instant
 	hasTurn    atomic.Bool
+	unread     []byte // what peek has read
+	sentFirst  bool   // the first byte of the next write has gone ahead
 }
+
+// handshakeRecord is the first byte of every TLS server's answer to a hello. A door sends it ahead if the rest must wait, so
+// that the client can tell it from a door that is paused, and dials no other. No client or proxy needs to know of this.
+const handshakeRecord = 22
 
 // pacedTLS returns config for use over a pacedConn.
 func pacedTLS(config *tls.Config) *tls.Config {
@@ -115,13 +113,16 @@ func pacedTLS(config *tls.Config) *tls.Config {
 // awaitTurn fails if the client has given up meanwhile, or soon will, so that a backlog costs little to clear.
 func (c *pacedConn) awaitTurn() error {
 	came := c.handshakes.clock.Now()
-	c.began = c.handshakes.begin()
-	c.hasTurn.Store(true)
-	if c.handshakes.pace.Drops(c.began.Sub(came)) || socket.HungUp(c.Conn) {
-		c.hasTurn.Store(false)
+	c.began = c.handshakes.begin(func() {
+		_, err := c.Conn.Write([]byte{handshakeRecord})
+		c.sentFirst = err == nil
+	})
+	if c.began.Sub(came) > wire.LongestHandshakeWait || socket.HungUp(c.Conn) {
 		<-c.handshakes.turns
+		_ = c.Close() // with no alert, which begins with another byte
 		return net.ErrClosed
 	}
+	c.hasTurn.Store(true)
 	return nil
 }
 
@@ -131,9 +132,34 @@ func (c *pacedConn) endTurn() {
 	}
 }
 
+// peek returns the client's first bytes, or none if the connection has ended.
+func (c *pacedConn) peek() []byte {
+	first := make([]byte, 2<<10) // a hello of TLS fits
+	n, _ := c.Conn.Read(first)   // the next read fails too
+	c.unread = first[:n]
+	return c.unread
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+		c.unread = nil
+	}
+	return n, nil
+}
+
 func (c *pacedConn) Write(p []byte) (int, error) {
-	c.endTurn()
-	return c.Conn.Write(p)
+	if c.endTurn(); !c.sentFirst || len(p) == 0 {
+		return c.Conn.Write(p)
+	}
+	if c.sentFirst = false; p[0] != handshakeRecord {
+		_ = c.Close()
+	}
+	n, err := c.Conn.Write(p[1:])
+	return 1 + n, err
 }
 
 // WriteNow implements socket.NowWriter.

@@ -2,34 +2,35 @@ package door
 
 import (
 	"context"
-	"runtime"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-type fakeVoter struct{ overloaded bool }
+type fakeVoter struct{}
 
 func (fakeVoter) InReadersTurn(_ context.Context, _ any, work func() error) error { return work() }
+func (fakeVoter) KeepPassSecret([]byte)                                           {}
+func (fakeVoter) Whole() error                                                    { return nil }
 
-func (fakeVoter) KeepPassSecret([]byte) {}
-func (v fakeVoter) Overloaded() bool    { return v.overloaded }
-
-func TestHandshakesLeaveAnOverloadedVoterMostOfItsCores(t *testing.T) {
-	const each, lasts = time.Millisecond, time.Second
-	for overloaded, share := range map[bool]int{false: 1, true: 8} {
+func TestHandshakesGetTheirShareOfAnyNumberOfCores(t *testing.T) {
+	const each, lasts = time.Millisecond, 4 * time.Second
+	for _, cores := range []int{1, 2, 3, 4, 6, 32} {
 		synctest.Test(t, func(t *testing.T) {
-			h, end := newHandshakes(Config{Voter: fakeVoter{overloaded}, Clock: clock.System{}}), time.Now().Add(lasts)
+			h, end := newHandshakes(clock.System{}, cores), time.Now().Add(lasts)
 			var done atomic.Int64
 			var crowd sync.WaitGroup
 			for range 100 {
 				crowd.Go(func() {
 					for time.Now().Before(end) {
-						began := h.begin()
+						began := h.begin(func() {})
 						time.Sleep(each)
 						if h.end(began); !time.Now().After(end) {
 							done.Add(1)
@@ -38,66 +39,47 @@ func TestHandshakesLeaveAnOverloadedVoterMostOfItsCores(t *testing.T) {
 				})
 			}
 			crowd.Wait()
-			time.Sleep(longestRest)
-			if want := int64(max(runtime.GOMAXPROCS(0)/2, 1) * int(lasts/each) / share); done.Load() != want {
-				t.Errorf("overloaded %v: %d handshakes, want %d", overloaded, done.Load(), want)
+			time.Sleep(time.Second)
+			if want := int64(cores) * int64(lasts/each) / handshakeShare; done.Load() < want || done.Load() > want*102/100 {
+				t.Errorf("%d cores make %d handshakes, want %d", cores, done.Load(), want)
 			}
 		})
 	}
 }
 
-func (fakeVoter) Whole() error { return nil }
-
-// heldClock moves only when the test says so, and notes the timers that are set.
-type heldClock struct {
-	clock.System
-	now    clock.Instant
-	timers []time.Duration
-}
-
-func (c *heldClock) Now() clock.Instant { return c.now }
-
-func (c *heldClock) AfterFunc(d time.Duration, f func()) clock.Timer {
-	c.timers = append(c.timers, d)
-	f()
-	return nil
-}
-
-func TestHandshakesRestWhileTheProcessIsShortOfCPU(t *testing.T) {
-	held := &heldClock{now: 1}
-	h := &handshakes{clock: held, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
-	restAfter := func(beats int, lateness time.Duration) (rest time.Duration) {
-		for range beats {
-			held.now = held.now.Add(beat + lateness)
-			h.onBeat()
+func TestAFewHandshakesNeverRestAndAPauseStopsNone(t *testing.T) {
+	share, now := HandshakeShare{Cores: 1}, clock.Instant(time.Hour)
+	for range 10 {
+		if rest := share.Rest(time.Millisecond, now); rest != 0 {
+			t.Fatalf("a turn rests for %v", rest)
 		}
-		began := h.begin()
-		held.now, held.timers = held.now.Add(time.Millisecond), nil
-		h.end(began)
-		for _, d := range held.timers {
-			rest += d
-		}
-		return rest
 	}
-	if rest := restAfter(20, 0) + restAfter(1, time.Minute); rest != 0 {
-		t.Errorf("a turn rests for %v in a calm process, or after one pause", rest)
-	}
-	if rest := restAfter(3, 2*lateBy); rest != (starvedShare-1)*time.Millisecond {
-		t.Errorf("a turn of 1 ms rests for %v while beats come late", rest)
-	}
-	if rest := restAfter(20, 0); rest != 0 {
-		t.Errorf("a turn still rests for %v", rest)
+	if rest := share.Rest(time.Minute, now.Add(time.Minute)); rest > handshakeShare*handshakeBurst {
+		t.Errorf("a turn rests for %v after a pause of the process", rest)
 	}
 }
 
-func TestAHandshakeThatHasWaitedTooLongIsDropped(t *testing.T) {
-	for wait, dropped := range map[time.Duration]bool{longestWait / 2: false, 2 * longestWait: true} {
+func TestAHandshakeThatWaitsSaysSoAndIsDroppedInTime(t *testing.T) {
+	const answer = "\x16 and the rest"
+	for wait, want := range map[time.Duration]string{wire.LongestHandshakeWait / 2: answer, 2 * wire.LongestHandshakeWait: answer[:1]} {
 		synctest.Test(t, func(t *testing.T) {
-			h := &handshakes{clock: clock.System{}, turns: make(chan struct{}, 1)}
-			began := h.begin()
+			h := newHandshakes(clock.System{}, 1)
+			began, start := h.begin(nil), time.Now()
 			time.AfterFunc(wait, func() { h.end(began) })
-			if err := (&pacedConn{handshakes: h}).awaitTurn(); (err != nil) != dropped || dropped && len(h.turns) > 0 {
-				t.Errorf("after %v it got %v, and %d turns are held", wait, err, len(h.turns))
+			near, far := net.Pipe()
+			go func() {
+				if c := (&pacedConn{Conn: far, handshakes: h}); c.awaitTurn() == nil {
+					must(io.WriteString(c, answer))
+					_ = c.Close()
+				}
+			}()
+			first := must(io.ReadAll(io.LimitReader(near, 1)))
+			if took := time.Since(start); took > 0 {
+				t.Errorf("the first byte came after %v", took)
+			}
+			got := string(first) + string(must(io.ReadAll(near)))
+			if time.Sleep(time.Second); got != want || len(h.turns) > 0 {
+				t.Errorf("after %v the client got %q, and %d turns are held", wait, got, len(h.turns))
 			}
 		})
 	}

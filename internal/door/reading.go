@@ -25,6 +25,14 @@ const (
 )
 
 func (c *conn) serve() {
+	if c.paced != nil {
+		if first := c.paced.peek(); len(first) > 0 && isHTTP(first) {
+			c.serveBulletin(first)
+			_ = c.raw.Close()
+			c.end()
+			return
+		}
+	}
 	first, err := c.frames.Peek()
 	if c.paced != nil {
 		c.paced.endTurn() // if the handshake failed without a word

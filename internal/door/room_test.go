@@ -50,7 +50,8 @@ func TestAHandshakeWaitsForItsTurnAndIsDroppedIfItsClientHasLeft(t *testing.T) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	errHadTurn := errors.New("it had its turn")
-	turns := make(chan struct{}, 1)
+	h := newHandshakes(clock.System{}, handshakeShare)
+	turns := h.turns
 	config := pacedTLS(&tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if len(turns) == 0 {
 			return nil, errors.New("it ran without a turn")
@@ -65,7 +66,7 @@ func TestAHandshakeWaitsForItsTurnAndIsDroppedIfItsClientHasLeft(t *testing.T) {
 		} else {
 			go client.Handshake() //nolint:errcheck // the door's side is judged
 		}
-		if err := tls.Server(&pacedConn{Conn: near, handshakes: &handshakes{clock: clock.System{}, turns: turns}}, config).Handshake(); !errors.Is(err, want) || len(turns) > 0 {
+		if err := tls.Server(&pacedConn{Conn: near, handshakes: h}, config).Handshake(); !errors.Is(err, want) || len(turns) > 0 {
 			t.Errorf("got %v and not %v, with %d turns still held", err, want, len(turns))
 		}
 		_, _ = far.Close(), near.Close()

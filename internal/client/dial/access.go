@@ -43,15 +43,33 @@ func (a Access) usesTLS() bool { return a.TLS != nil || a.CA != nil }
 
 // Connect returns a connection on which the key may be sent. Any TLS handshake happens at its first use.
 func (a Access) Connect(ctx context.Context, addr string) (net.Conn, error) {
-	_, stream, err := a.connect(ctx, addr)
+	_, stream, err := a.connect(ctx, addr, nil)
 	return stream, err
 }
 
-// connect also returns the connection beneath TLS.
-func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn, err error) {
+// connect also returns the connection beneath TLS. note, unless it is nil, hears how far the handshake has come.
+func (a Access) connect(ctx context.Context, addr string, note func(Progress)) (raw, stream net.Conn, err error) {
+	if raw, err = a.dial(ctx, addr); err != nil || !a.usesTLS() {
+		return raw, raw, err
+	}
+	return raw, a.secure(raw, addr, note), nil
+}
+
+func (a Access) secure(raw net.Conn, addr string, note func(Progress)) socket.TLS {
+	config, beneath := a.tlsFor(addr), raw
+	if config.ClientSessionCache == nil && a.sessions != nil {
+		config.ClientSessionCache = sessionsAt{a.sessions, addr}
+	}
+	if a.revoked.enforce(config); note != nil {
+		beneath = &watchedConn{Conn: raw, note: note}
+	}
+	return socket.Secure(beneath, tls.Client, config)
+}
+
+func (a Access) dial(ctx context.Context, addr string) (raw net.Conn, err error) {
 	loopbackOnly := a.Key != "" && !a.usesTLS() && !a.AllowCleartextKey
 	if loopbackOnly && !a.mayBeLoopback(addr) {
-		return nil, nil, ErrCleartextKey
+		return nil, ErrCleartextKey
 	}
 	if a.Dialer != nil {
 		raw, err = a.Dialer(ctx, addr)
@@ -59,27 +77,23 @@ func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn,
 		raw, err = socket.TCP{}.DialContext(ctx, "tcp", addr)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if peer, ok := raw.RemoteAddr().(*net.TCPAddr); ok && loopbackOnly && !peer.IP.IsLoopback() {
 		_ = raw.Close()
-		return nil, nil, ErrCleartextKey
+		return nil, ErrCleartextKey
 	}
-	raw = socket.Wrap(raw)
-	if !a.usesTLS() {
-		return raw, raw, nil
-	}
+	return socket.Wrap(raw), nil
+}
+
+func (a Access) tlsFor(addr string) *tls.Config {
 	config := cmp.Or(a.TLS.Clone(), &tls.Config{MinVersion: tls.VersionTLS13})
 	host, _, _ := net.SplitHostPort(addr) // it was dialled, so it splits
 	config.ServerName = cmp.Or(config.ServerName, host)
 	if a.CA != nil {
 		config.RootCAs = a.CA.pool()
 	}
-	if config.ClientSessionCache == nil && a.sessions != nil {
-		config.ClientSessionCache = sessionsAt{a.sessions, addr}
-	}
-	a.revoked.enforce(config)
-	return raw, socket.Secure(raw, tls.Client, config), nil
+	return config
 }
 
 // mayBeLoopback judges an address before it is dialled. A name is judged afterward, by the address that

@@ -74,16 +74,20 @@ func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Co
 	f.mu.Unlock()
 
 	stop := context.AfterFunc(ctx, c.Close)
-	err := c.greet(f.hello(standby), wide)
+	var err error
+	if secured, ok := stream.(socket.TLS); ok {
+		err = secured.Handshake()
+		c.holder = holderOf(secured.ConnectionState())
+	}
+	if err == nil {
+		err = c.greet(f.hello(standby), wide)
+	}
 	if !stop() {
 		if err = context.Cause(ctx); wide && c.welcome != nil {
 			err = errNarrow
 		}
 	}
 	if err == nil {
-		if secured, ok := stream.(socket.TLS); ok {
-			c.holder = holderOf(secured.ConnectionState())
-		}
 		c.revoked.learn(c.welcome.GetRevocations())
 		return c, nil
 	}

@@ -28,6 +28,19 @@ const (
 // failures holds the latest error of each address that a search has tried.
 type failures map[string]error
 
+func (fs failures) count(way func(error) bool) (n int) {
+	for _, err := range fs {
+		if way(err) {
+			n++
+		}
+	}
+	return n
+}
+
+func isSilent(err error) bool { return errors.Is(err, ErrSilent) || errors.Is(err, errNoAnswer) }
+
+func isCrowded(err error) bool { return errors.Is(err, ErrCrowded) }
+
 // refusesKey holds only for the cluster's own doors once its id is known, since a door checks that first.
 func refusesKey(err error) bool { return pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED }
 

@@ -181,19 +181,19 @@ func (f *Finder) Plan(s State) (step Step) {
 // key or has been replaced.
 func (f *Finder) Dial(ctx context.Context, step Step) (conn *Conn, refusal error) {
 	try := f.Begin(step)
-	conn, err := f.open(ctx, step.Dial, step.standby, func(trip time.Duration) bool { return try.Connected(trip, ctx.Err() != nil) })
+	conn, err := f.open(ctx, step.Dial, step.standby, nil, func(trip time.Duration) bool { return try.Connected(trip, ctx.Err() != nil) })
 	return conn, try.End(conn, err, ctx.Err() != nil)
 }
 
 var errNoAnswer, errAbandoned = fmt.Errorf("no answer within %v", dialTimeout), errors.New("the connection is not needed")
 
-// open connects to one door and greets it, unless proceed says otherwise when it is told the round trip.
-func (f *Finder) open(ctx context.Context, addr string, standby bool, proceed func(trip time.Duration) bool) (c *Conn, err error) {
+// open connects to one door and greets it, unless proceed says otherwise when it is told the round trip. note may be nil.
+func (f *Finder) open(ctx context.Context, addr string, standby bool, note func(Progress), proceed func(trip time.Duration) bool) (c *Conn, err error) {
 	clk := f.config.Clock
 	patient, cancel := clock.WithTimeout(ctx, clk, dialTimeout)
 	defer cancel()
 	began := clk.Now()
-	raw, stream, err := f.config.connect(patient, addr)
+	raw, stream, err := f.config.connect(patient, addr, note)
 	if err == nil {
 		// The kernel's measure leaves out a name's lookup, and any wait for this process to run.
 		if !proceed(cmp.Or(socket.RoundTrip(raw), max(clk.Now().Sub(began), 1))) {
@@ -215,7 +215,7 @@ func (f *Finder) open(ctx context.Context, addr string, standby bool, proceed fu
 
 // openNow is open for a connection that is needed whatever its round trip.
 func (f *Finder) openNow(ctx context.Context, addr string) (*Conn, error) {
-	return f.open(ctx, addr, false, func(trip time.Duration) bool {
+	return f.open(ctx, addr, false, nil, func(trip time.Duration) bool {
 		f.noteTrip(addr, trip)
 		return true
 	})

@@ -3,24 +3,22 @@ package dial
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
+	"runtime"
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/socket"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // First connects to the best door that the cluster has. It waits for doors that are crowded, and its error says what went wrong with each address.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
-	s := newStart(f.config.Clock)
-	if err := f.config.learnRevoked(ctx, s, f.config.Addrs); err != nil {
+	q := f.NewInquiry()
+	if err := f.config.inquire(ctx, f.config.Clock, q); err != nil {
 		return nil, err
 	}
-	c, err := f.race(ctx, s, f.ranked())
+	f.Inquired(q)
+	c, err := f.race(ctx, q)
 	if err == nil && f.config.Cluster == "" {
 		c, err = f.identify(ctx, c)
 	}
@@ -28,22 +26,24 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 		return nil, err
 	}
 	f.Adopt(c)
-	if c, err = f.moveToBest(ctx, s, c); err != nil || !f.timeOthers(ctx, c) {
+	if c, err = f.moveToBest(ctx, q, c); err != nil || !f.timeOthers(ctx, c) {
 		return c, err
 	}
-	return f.moveToBest(ctx, s, c)
+	return f.moveToBest(ctx, q, c)
 }
 
-func (f *Finder) moveToBest(ctx context.Context, s *start, c *Conn) (*Conn, error) {
-	var at string
-	f.locked(func(clock.Instant) { at = f.plan.addrOf(c) })
-	addrs := f.ranked()
-	if addrs[0] == at {
+// NewInquiry begins one at the given addresses.
+func (f *Finder) NewInquiry() *Inquiry {
+	return NewInquiry(f.config.Addrs, !f.config.NoDiscovery, f.newRand(), f.config.Clock.Now())
+}
+
+func (f *Finder) moveToBest(ctx context.Context, q *Inquiry, c *Conn) (*Conn, error) {
+	if f.IsBest(c) {
 		return c, nil
 	}
 	// Closing first keeps a fleet that starts together from piling up at the one address it knows.
 	c.Close()
-	return f.race(ctx, s, addrs)
+	return f.race(ctx, q)
 }
 
 type attempt struct {
@@ -53,81 +53,90 @@ type attempt struct {
 	began clock.Instant
 }
 
-// race takes the first door that answers. It tries again while a door is crowded, since a caller who did would ask afresh what is revoked.
-func (f *Finder) race(ctx context.Context, s *start, addrs []string) (*Conn, error) {
-	for {
-		failed := failures{}
-		c, err := f.raceOnce(ctx, addrs, failed)
-		s.crowded = failed.count(isCrowded) > 0 || s.crowded && failed.count(isSilent) > 0
-		if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || !s.crowded {
-			return c, err
+// follow makes the moves of a pure stage until it is over. dial must not block. Its goroutine gives tell what the stage must
+// hear, which then runs on the caller's. tell returns false if it is too late for that.
+func follow(ctx context.Context, clk clock.Clock, next func(clock.Instant) Move, dial func(_ context.Context, addr string, tell func(func()) bool)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	news, due := make(chan func()), wake.NewBell()
+	tell := func(take func()) bool {
+		select {
+		case news <- take:
+			return true
+		case <-ctx.Done():
+			return false
 		}
-		if ended := s.pause(ctx); ended != nil {
-			return nil, fmt.Errorf("%w: the doors are crowded (%s)", ended, failed)
+	}
+	timer := clk.AfterFunc(dialTimeout, due.Ring)
+	defer timer.Stop()
+	for {
+		switch move := next(clk.Now()); {
+		case move.Over:
+			return move.Err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case move.Dial != "":
+			dial(ctx, move.Dial, tell)
+			continue
+		default:
+			timer.Reset(move.Wait)
+		}
+		for waits, excused := true, time.Duration(0); waits; {
+			select {
+			case <-ctx.Done():
+				waits = false
+			case take := <-news:
+				take()
+				waits = false
+			case <-due:
+				lag := schedulingLag(clk)
+				excused += 2 * lag
+				if waits = lag >= starvedLag && excused < dialTimeout; waits {
+					timer.Reset(lag)
+				}
+			}
 		}
 	}
 }
 
-// raceOnce dials one address after another. It waits for no dial to time out.
-func (f *Finder) raceOnce(ctx context.Context, addrs []string, failed failures) (*Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	clk, results, due := f.config.Clock, make(chan attempt), wake.NewBell()
-	timer := clk.AfterFunc(dialTimeout, due.Ring)
-	defer timer.Stop()
-	dials, underWay, connected := map[string]int{}, 0, make(chan struct{}, len(addrs))
-	next := func() {
-		i := slices.IndexFunc(addrs, func(addr string) bool { return dials[addr] == 0 })
-		if i < 0 { // each further dial of a name begins at its next address
-			i = slices.IndexFunc(addrs, func(addr string) bool { return failed[addr] == nil && dials[addr] < socket.Addresses(addr) })
+// A process whose goroutines wait for starvedLag may have an answer that it has yet to read, and so takes no door for silent.
+const starvedLag = 10 * time.Millisecond
+
+// schedulingLag lets the goroutines run that are ready, and returns how long that took. Timers come before those.
+func schedulingLag(clk clock.Clock) time.Duration {
+	began := clk.Now()
+	runtime.Gosched()
+	return clk.Now().Sub(began)
+}
+
+func (f *Finder) race(ctx context.Context, q *Inquiry) (won *Conn, err error) {
+	clk, r := f.config.Clock, f.NewRace(q)
+	next := func(now clock.Instant) Move {
+		if won != nil {
+			f.Won(r, won)
+			return Move{Over: true}
 		}
-		if i < 0 {
-			return
-		}
-		addr := addrs[i]
-		dials[addr]++
-		underWay++
-		timer.Reset(firstGap)
+		return r.Next(now)
+	}
+	err = follow(ctx, clk, next, func(ctx context.Context, addr string, tell func(func()) bool) {
+		note := func(p Progress) { tell(func() { r.Note(p, clk.Now()) }) }
 		go func() {
-			conn, err := f.open(ctx, addr, false, func(trip time.Duration) bool {
+			conn, err := f.open(ctx, addr, false, note, func(trip time.Duration) bool {
 				f.noteTrip(addr, trip)
-				select {
-				case connected <- struct{}{}:
-				case <-ctx.Done():
-				}
+				note(Connected)
 				return true
 			})
-			deliver(ctx, results, attempt{addr: addr, conn: conn, err: err})
+			if err != nil {
+				tell(func() { r.Failed(addr, err, clk.Now()) })
+			} else if !tell(func() { won = conn }) {
+				conn.Close()
+			}
 		}()
+	})
+	if err != nil && ctx.Err() != nil {
+		err = r.interrupted(ctx.Err())
 	}
-	next()
-	for backoff := firstGap; ; {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-connected: // the door may be busy with the handshakes of a whole fleet that is starting
-			backoff = min(3*backoff, dialTimeout)
-			timer.Reset(backoff)
-		case <-due:
-			if len(connected) == 0 {
-				next()
-			}
-		case a := <-results:
-			if a.err == nil {
-				f.locked(func(now clock.Instant) {
-					for _, passedOver := range addrs[:slices.Index(addrs, a.addr)] {
-						f.plan.eject(passedOver, now)
-					}
-				})
-				return a.conn, nil
-			}
-			failed[a.addr] = a.err
-			if underWay--; len(failed) == len(addrs) && underWay == 0 || refusesKey(a.err) && (f.Cluster() != "" || failed.most(addrs, refusesKey)) {
-				return nil, failed.summary()
-			}
-			next()
-		}
-	}
+	return won, err
 }
 
 // deliver closes a connection that nobody waits for any more.
@@ -162,7 +171,7 @@ func (f *Finder) timeOthers(ctx context.Context, own *Conn) bool {
 	var dials sync.WaitGroup
 	for _, addr := range untimed {
 		dials.Go(func() {
-			_, err := f.open(ctx, addr, false, func(trip time.Duration) bool {
+			_, err := f.open(ctx, addr, false, nil, func(trip time.Duration) bool {
 				f.noteTrip(addr, trip)
 				return false
 			})

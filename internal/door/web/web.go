@@ -3,6 +3,7 @@ package web
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/net/bulletin"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -44,19 +46,26 @@ func Start(c Config) *Site {
 	mux := http.NewServeMux()
 	mux.Handle(apiPath, newAPI(service{door: c.Door, clock: c.Clock}))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
-	mux.HandleFunc("GET /revoked", func(w http.ResponseWriter, _ *http.Request) { // clients ask before they send a key
-		known := c.Door.Revocations().GetRevoked()
-		if len(known) == 0 && !c.Door.ReachesAServer() {
-			http.Error(w, "the door hears no server", http.StatusServiceUnavailable)
-		}
-		for _, name := range known {
-			_, _ = w.Write([]byte(name + "\n"))
-		}
-	})
+	mux.HandleFunc("GET /revoked", c.serveRevoked)
 	serveStatusPage(mux)
 	serveStandardGRPC(mux, c.Door, c.Clock)
 	c.serveProbes(mux, c.Door.Ready)
 	return c.start(mux)
+}
+
+// serveRevoked answers a client that has yet to send its key.
+func (c Config) serveRevoked(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	switch b, known := c.Door.Bulletin(); {
+	case !known:
+		http.Error(w, "the door hears no server", http.StatusServiceUnavailable)
+	case r.Header.Get(bulletin.Header) != "":
+		_, _ = io.WriteString(w, b.Text())
+	default:
+		for _, name := range b.Welcome.GetRevocations().GetRevoked() {
+			_, _ = io.WriteString(w, name+"\n")
+		}
+	}
 }
 
 func (c Config) start(mux *http.ServeMux) *Site {

@@ -10,11 +10,10 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // A load balancer has given the first connection to a paused door, and would give the next to another.
-func TestKnownBugANewClientDialsAHungBalancerOnlyOnce(t *testing.T) {
+func TestANewClientDialsAHungBalancerAgain(t *testing.T) {
 	var dials atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -25,9 +24,8 @@ func TestKnownBugANewClientDialsAHungBalancerOnlyOnce(t *testing.T) {
 			go func() { _, _ = io.Copy(io.Discard, far) }()
 			return near, nil
 		}})
-		if err == nil || dials.Load() == 0 {
+		if err == nil || dials.Load() < 2 {
 			t.Fatalf("got %v after %d dials", err, dials.Load())
 		}
 	})
-	knownbug.Expect(t, dials.Load() == 1, "a new client waits for its first connection through a load balancer")
 }

@@ -8,8 +8,8 @@ type Costs struct {
 	Switch, Round time.Duration
 	// These are for a client's packets at a door. Record comes on top of a read or a write, for each TLS record.
 	Read, Write, Record, DatagramIn, DatagramOut time.Duration
-	// A connection costs Accept, Handshake and Greeting to make, and Close to end. Opening is for a path.
-	Accept, Handshake, Greeting, Close, Opening time.Duration
+	// A connection costs Accept, Handshake and Greeting to make, and Close to end. Opening is for a path, and Bulletin for making and signing one.
+	Accept, Handshake, Greeting, Close, Opening, Bulletin time.Duration
 	// These are a door's, besides the packets. Seal is for a renewal by datagram, whose key the door must derive.
 	DoorRequest, Seal, DoorAppend, DoorEvent, Bundle time.Duration
 	// Message is for each read or write between nodes, and Kilobyte for what passes any socket or goes to the log.
@@ -31,7 +31,7 @@ func DefaultCosts() Costs {
 	return Costs{
 		Switch: 50 * us, Round: 10 * us,
 		Read: 13 * us, Write: 35 * us, Record: us, DatagramIn: 6 * us, DatagramOut: 10 * us,
-		Accept: 150 * us, Handshake: 620 * us, Greeting: 100 * us, Close: 50 * us, Opening: 80 * us,
+		Accept: 150 * us, Handshake: 620 * us, Greeting: 100 * us, Close: 50 * us, Opening: 80 * us, Bulletin: 60 * us,
 		DoorRequest: 15 * us, Seal: 5 * us, DoorAppend: 300 * time.Nanosecond, DoorEvent: 700 * time.Nanosecond, Bundle: 5 * us,
 		Message: 25 * us, Kilobyte: us,
 		LogWrite: 250 * us, ApplyJob: 100 * us, ApplyRequest: 6 * us, ApplyAppend: 200 * time.Nanosecond, ApplyEvent: 400 * time.Nanosecond,
@@ -42,7 +42,7 @@ func DefaultCosts() Costs {
 // scaled returns the costs for workers that each stand for so many. Those of the nodes' rounds stay as they are.
 func (c Costs) scaled(by int) Costs {
 	for _, cost := range []*time.Duration{&c.Read, &c.Write, &c.Record, &c.DatagramIn, &c.DatagramOut, &c.Accept, &c.Handshake, &c.Greeting, &c.Close,
-		&c.Opening, &c.DoorRequest, &c.Seal, &c.DoorAppend, &c.DoorEvent, &c.Kilobyte, &c.ApplyRequest, &c.ApplyAppend, &c.ApplyEvent, &c.Respond} {
+		&c.Opening, &c.Bulletin, &c.DoorRequest, &c.Seal, &c.DoorAppend, &c.DoorEvent, &c.Kilobyte, &c.ApplyRequest, &c.ApplyAppend, &c.ApplyEvent, &c.Respond} {
 		*cost *= time.Duration(by)
 	}
 	return c

@@ -3,6 +3,7 @@ package stormsim
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
@@ -15,16 +16,12 @@ const dialTimeout = 10 * time.Second
 
 // The ways in which a dial fails.
 var (
-	errAbsent    = errors.New("nothing listens there")
-	errCrowded   = errors.New("the door has dropped the handshake")
-	errSilent    = errors.New("no answer")
+	errAbsent    = syscall.ECONNREFUSED
 	errCancelled = errors.New("the connection is not needed")
 )
 
 type dialer struct {
-	// These are for the first connection. crowded says that a door has dropped a handshake.
-	warm, crowded bool
-	startedAt     time.Duration
+	warm bool
 
 	finder  *dial.Finder
 	doors   driver.Doors
@@ -42,10 +39,13 @@ func (c *goClient) socketOf(welcomed *dial.Conn) *conn {
 	return c.sockets[slices.IndexFunc(c.sockets, func(s socket) bool { return s.welcomed == welcomed })].conn
 }
 
-// open dials a door, and calls done once. It goes on to the handshake if proceed is true.
-func (c *goClient) open(addr string, why purpose, limit time.Duration, proceed func() bool, done func(*dial.Conn, error)) {
+// open dials a door, and calls done once. It goes on to the handshake if proceed is true. note may be nil.
+func (c *goClient) open(addr string, why purpose, proceed func() bool, note func(dial.Progress), done func(*dial.Conn, error)) {
 	c.add(Dials, 1)
-	raw, began, over := &conn{door: c.doorAt[addr], purpose: why}, c.Now(), false
+	raw, began, over := &conn{door: c.doorAt[addr], purpose: why, note: note}, c.Now(), false
+	if note == nil {
+		raw.note = func(dial.Progress) {}
+	}
 	fail := func(err error) {
 		if !over {
 			over = true
@@ -57,7 +57,7 @@ func (c *goClient) open(addr string, why purpose, limit time.Duration, proceed f
 		if raw.door.dead {
 			fail(errAbsent)
 		} else {
-			fail(errCrowded)
+			fail(dial.ErrCrowded)
 		}
 	}
 	raw.take = func(frames []frame) {
@@ -70,11 +70,11 @@ func (c *goClient) open(addr string, why purpose, limit time.Duration, proceed f
 		if proceed() {
 			raw.shakeHands()
 		} else {
-			fail(errSilent)
+			fail(dial.ErrSilent)
 		}
 	})
 	c.dials = append(c.dials, func() { fail(errCancelled) })
-	c.after(limit, func() { fail(errSilent) })
+	c.after(dialTimeout, func() { fail(dial.ErrSilent) })
 }
 
 // Dial implements driver.DoorHost.
@@ -83,7 +83,7 @@ func (c *goClient) Dial(step dial.Step) {
 	if step.ForStandby() {
 		why = forStandby
 	}
-	c.open(step.Dial, why, dialTimeout, func() bool { return try.Connected(2*oneWay, false) }, func(conn *dial.Conn, err error) {
+	c.open(step.Dial, why, func() bool { return try.Connected(2*oneWay, false) }, nil, func(conn *dial.Conn, err error) {
 		cancelled := errors.Is(err, errCancelled)
 		_ = try.End(conn, err, cancelled) // no door refuses a key
 		c.do(func() { c.doors.Dialed(step, conn, cancelled) })

@@ -57,7 +57,6 @@ func (d *door) onBeat() {
 		l.probe()
 	}
 	d.tellMore()
-	d.pace.OnBeat(d.Now())
 }
 
 func (d *door) noteReady(c *conn) {

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/dial"
 	realdoor "github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A model of how a door accepts connections, shakes hands and tells its clients of the other doors, as in door/handshakes.go
@@ -31,7 +33,8 @@ type admission struct {
 	unaccepted, waiting fifo[*conn]
 	accepting           bool
 	turns               int // that are in use or rest
-	pace                realdoor.HandshakePace
+	pace                realdoor.HandshakeShare
+	newcomers           realdoor.Newcomers
 
 	conns []*conn // up to half may have ended
 	gone  int
@@ -87,18 +90,27 @@ func (d *door) noteHangUp(c *conn) {
 func (d *door) readHello(c *conn) {
 	switch {
 	case c.stage != awaitsHello:
+	case c.hasHello && c.purpose == forBulletin:
+		d.charge(d.costs.Read + d.costs.Bulletin)
+		c.stage, c.crowd = serving, d.newcomers.Add(clock.Instant(d.time()), d.config.Scale) // until the client hangs up
+		if c.send(frame{kind: wire.TypeWelcome, welcome: d.firstWelcome()}); c.hungUp {
+			d.noteReady(c)
+		}
 	case c.hasHello:
 		d.charge(d.costs.Read)
 		c.stage, c.cameAt = awaitsTurn, d.time()
 		d.waiting.push(c)
-		d.giveTurns()
+		if d.giveTurns(); d.waiting.len() > 0 {
+			d.charge(d.costs.Write)
+			c.toClient(d.time(), func() { c.note(dial.Queued) })
+		}
 	case c.hungUp:
 		d.end(c)
 	}
 }
 
 func (d *door) giveTurns() {
-	for ; d.turns < realdoor.HandshakeTurns(d.machine.cores) && d.waiting.len() > 0; d.turns++ {
+	for d.pace.Cores = d.machine.cores; d.turns < d.pace.Turns() && d.waiting.len() > 0; d.turns++ {
 		c := d.waiting.pop()
 		d.resume(func() { d.handshake(c) })
 	}
@@ -110,8 +122,8 @@ func (d *door) endTurn() {
 }
 
 func (d *door) handshake(c *conn) {
-	began, cores, scale := d.time(), d.machine.cores, time.Duration(d.config.Scale)
-	if c.hungUp || d.pace.Drops(began-c.cameAt) {
+	began := d.time()
+	if c.hungUp || began-c.cameAt > wire.LongestHandshakeWait {
 		d.end(c)
 		d.endTurn()
 		return
@@ -119,9 +131,12 @@ func (d *door) handshake(c *conn) {
 	d.add(Handshakes, 1)
 	d.charge(d.costs.Handshake)
 	c.stage = greeting
-	c.toClient(d.time(), func() { d.spawnAfter(clientHandshake+oneWay, func() { d.greet(c) }) })
-	if rest := d.pace.Rest((d.time()-began)/scale, realdoor.HandshakeTurns(cores), cores, d.server.overloaded()); rest > 0 {
-		d.wakeAfter(rest*scale, d.endTurn)
+	c.toClient(d.time(), func() {
+		c.note(dial.Answered)
+		d.spawnAfter(clientHandshake+oneWay, func() { d.greet(c) })
+	})
+	if rest := d.pace.Rest(d.time()-began, clock.Instant(d.time())); rest > 0 {
+		d.wakeAfter(rest, d.endTurn)
 	} else {
 		d.spawn(d.endTurn)
 	}
@@ -137,13 +152,18 @@ func (d *door) greet(c *conn) {
 	if d.toldSpread = min(d.toldSpread, d.spread()); d.spread() >= 2*d.toldSpread {
 		d.tellAll()
 	}
-	w := d.welcome()
-	if c.stage = serving; d.leader != nil {
-		w.Spared = d.serverAddrs[d.leader.server.id-1]
-	}
-	if c.send(frame{kind: wire.TypeWelcome, welcome: w}); c.hungUp {
+	c.stage = serving
+	if c.send(frame{kind: wire.TypeWelcome, welcome: d.firstWelcome()}); c.hungUp {
 		d.noteReady(c)
 	}
+}
+
+func (d *door) firstWelcome() *pb.Welcome {
+	w := d.welcome()
+	if d.leader != nil {
+		w.Spared = d.serverAddrs[d.leader.server.id-1]
+	}
+	return w
 }
 
 func (d *door) end(c *conn) {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -106,7 +107,7 @@ type purpose uint8
 const (
 	forUse purpose = iota
 	forStandby
-	forRevocations
+	forBulletin
 )
 
 // A conn is a client's connection, with both of its ends.
@@ -118,12 +119,14 @@ type conn struct {
 	// These are the client's. It hears nothing once it has closed its end.
 	take   func([]frame)
 	ended  func()
+	note   func(dial.Progress)
 	closed bool
 
 	// These are the door's.
 	bundler.Account
 	stage            stage
 	hasHello, hungUp bool
+	crowd            time.Duration // as in its bulletin
 	cameAt           time.Duration // when it began to wait for its handshake
 	unread           fifo[[]frame] // by TLS record
 	unreadBytes      int           // including those on their way

@@ -219,6 +219,3 @@ func (s *server) announce() {
 		l.toDoor(0, func() { l.door.takeTopology(l, t) })
 	}
 }
-
-// overloaded stands for Replica.Overloaded, and samples what that measures over 20 ms.
-func (s *server) overloaded() bool { return s != nil && (s.view.Lagging || s.job != nil) }
