@@ -44,9 +44,9 @@ func FirstCredit(clients int) int {
 
 // Grant returns the terms for appends of this cost, which reported the trip, and which the door has held for so long.
 func (g *Governor) Grant(u *Use, cost int, trip wire.Trip, held time.Duration, now clock.Instant) Terms {
-	var pause time.Duration
-	if u.earned < hot {
-		pause = g.Pause()
+	pause, bears := g.Pause(), longQueue
+	if u.earned >= hot { // its events cost least, so the others give way first
+		pause, bears = 0, 2*longQueue
 	}
 	way, queued, first := trip.Duration(), held-g.behind.quickest, FirstCredit(g.clients)
 	if !g.IsCrowded() { // the sender was not told what to take off
@@ -57,8 +57,8 @@ func (g *Governor) Grant(u *Use, cost int, trip wire.Trip, held time.Duration, n
 		took = max(took, passed)
 	}
 	first = max(first-int(time.Duration(first)*took/slowAnswer), leastFirst)
-	// The queue settles where it is as long as the time that this leaves for it, which is at longQueue.
-	reach, gain := min(horizon, way+g.behind.quickest+pause+longQueue*longQueue/max(queued, 1)), 1.0
+	// The queue settles where it is as long as the time that this leaves for it, which is at what the sender bears.
+	reach, gain := min(horizon, way+g.behind.quickest+pause+bears*bears/max(g.behind.queued(), 1)), 1.0
 	if way+g.behind.quickest >= far && queued < far && g.ahead.queued < shortQueue {
 		gain = farGain
 	}

@@ -99,14 +99,15 @@ func TestAHotShardInACrowdHasItsRateWithinAFewRoundTrips(t *testing.T) {
 }
 
 func TestAHotShardKeepsItsRateBehindTheQueueOfACrowd(t *testing.T) {
-	for name, c := range map[string]struct{ trip, held time.Duration }{"in the sockets": {300 * ms, 0}, "at a slow disk": {0, 180 * ms}} {
+	for name, c := range map[string]struct{ trip, held time.Duration }{"in the sockets": {300 * ms, 0}, "behind the door": {0, 350 * ms}} {
 		const rate = 12 << 20
 		door, use, now := Governor{}, Use{}, origin
 		door.Answered(ms, Crowd, now)
-		door.ahead.pause = wire.LongestPause
 		var terms Terms
 		for range 1000 {
 			now = now.Add(5 * ms)
+			door.Answered(c.held+ms, Crowd, now)
+			door.ahead.pause = wire.LongestPause
 			terms = door.Grant(&use, rate/200, wire.TripFor(c.trip), c.held, now)
 		}
 		if terms.Pause != 0 || terms.Credit < int(rate*(c.trip+c.held).Seconds()) {
@@ -116,10 +117,10 @@ func TestAHotShardKeepsItsRateBehindTheQueueOfACrowd(t *testing.T) {
 }
 
 func TestAQueueBehindTheDoorIsKeptShortByCreditAlone(t *testing.T) {
-	f := flood{period: ms, distance: ms, atDoor: true}
+	f := flood{period: 2 * ms, distance: ms, atDoor: true}
 	for f.passed() < 10*time.Second {
 		if idled := f.step(); f.passed() > 3*time.Second && (idled || len(f.flying) > 250) {
-			t.Fatalf("at %v the service has idled, or has %d ms of work", f.passed(), len(f.flying))
+			t.Fatalf("at %v the service has idled, or has %d ms of work", f.passed(), 2*len(f.flying))
 		}
 	}
 }

@@ -13,6 +13,7 @@ const (
 	leastPause = 8 * time.Millisecond
 
 	// Buffer is how much may be pending beyond what bufferRate fills in a round trip. It is thus all that a flood adds to others' queue.
+	// A crowd's queue would then cap a hot shard's rate, so a quarter of that counts too. A flood is far quicker, so its own queue adds little room.
 	Buffer, bufferRate = 3584 << 10, 128 << 20
 )
 
@@ -101,7 +102,7 @@ func (s *Sender) expire(now clock.Instant) {
 // Room returns how much may be pending: at most, and for a lease that has a batch pending already. While the service holds the client
 // back, the latter is only the next flight. Any further backlog stays with the caller, who can make larger batches of it.
 func (s *Sender) Room(now clock.Instant) (most, backlog int) {
-	most = min(Buffer+int(bufferRate*s.quickest.Seconds()), wire.MaxCredit)
+	most = min(Buffer+int(bufferRate*(s.quickest+s.held/4).Seconds()), wire.MaxCredit)
 	switch s.expire(now); {
 	case s.paused, s.isOverdue(now) && s.first != 0 && s.first < mostFirst:
 		return most, min(s.credit, most)
