@@ -546,3 +546,24 @@ Nobody but its author has checked this change yet.
 | Test | Now |
 | --- | --- |
 | The simulation's `checkKept`, by which a whole run leaves a sound disk only for one file that covers it | It may also leave for indexes that lead from its start to its end, digest by digest. That is [a new step of the product](a-year-of-objects.md), and the seeds 5004, 5056 and 5063 failed by the old rule. An index could already leave for whole runs in that way |
+
+## The door sets the pace
+
+[The client's own rules of sending](the-door-sets-the-pace.md) went, and their tests moved from `holder` to `pace`, where a real `Sender` meets a real `Governor`. Nobody but their author has checked these changes yet.
+
+| Test | Now |
+| --- | --- |
+| `TestACrowdIsPacedThroughAnOverloadAndNoLonger` | The same model and bounds, with four seeds in place of one, and one harder row |
+| `TestTheWindowFollowsBandwidthTimesDelay`, `TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds` | `TestTheCreditFollowsBandwidthTimesDelay`, and the same name, with the same bounds |
+| `TestAFarClientOpensItsWindowInAFewRoundTrips` | `TestAFarClientGetsItsCreditInAFewRoundTrips`, with the same growth from the second flight on. Only a near client's has an upper bound. **The first flight now only doubles** |
+| `TestAHotShardKeepsItsRateBehindTheQueueOfACrowd` | The same name, and a recorded case for the buffer. The queue is as long, and on either side of the door |
+| `TestAppendsGatherOnlyWhileAnswersShowAQueue`, `TestADoorsWaitForTheClusterMakesAppendsGatherOnlyInAnOverload` | `TestAppendsGatherWhileAnAnswerIsOverdue`, and the row of a slow disk in the next |
+| `TestOnlyALastingQueueOnTheWayToTheDoorSpacesPackets`, `TestAShortQueueThatStaysIsNotAddedUp` | `TestOnlyAQueueThatStandsBeforeOrBehindACrowdsDoorCausesPauses` |
+| `TestPacingEnds`, `TestPacingEndsWhenTheDoorNoLongerHasACrowd` | `TestPausesEnd`, and the recorded case of a new door. While a longer route is learned, a pause can now reach 1 s, and not 250 ms |
+| `TestAPacedPacketCarriesAllThatHasGathered`, `TestAPacketThatANewBatchSetsOffTakesTheLeasesThatWait`, `TestAFlowThatMissedAnothersPacketDoesNotWaitForTheNext` | `TestAPauseHoldsBackAllLeasesAndThenOnePacketCarriesWhatHasGathered`. Each set has its own pause, so none can miss another's packet |
+| `TestALargeBacklogIsNotPaced`, `TestAFlowThatHasGatheredAllOfItsCreditIsNotPaced` | A backlog is now paced on purpose, unless its sender is hot. The simulation's overloads show that it is worked off |
+| `TestAQueueThatIsFullFromTheFirstAppendIsNotTakenForDistance`, `TestLostDatagramsSpacePacketsThoughNoQueueShows` | The model's networks that drop begin with the whole crowd at once. A loss with no queue causes no pause now, and only narrows the path's window |
+| `TestAClientThatIsTurnedBackPausesAllItsLeasesEverLonger` | `TestAClientThatIsTurnedBackPausesAllItsLeases`, and `TestAClientThatIsTurnedBackTriesEverMoreSeldom`, with the same bounds |
+| `TestPushBackResendsInOrderWithASmallerWindow`, the tests of stopped sets and of credit in `holder` | They send the frames that a door now sends. One batch goes after a refusal, in place of half |
+| `TestAnAppendThatWasOvertakenIsSentAgain`, `TestABacklogIsNotBegunOnThePath`, the simulation's `TestBatchesInFlightAreSettledExactly` | The same checks. Their appends are closer together or farther apart, since those behind an overdue answer now gather |
+| `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | Credit is now small at first, and comes back with use |

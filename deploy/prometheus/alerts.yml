@@ -128,7 +128,7 @@ groups:
           runbook: docs/operate/runbook.md#driftproofslowdisk
 
       - alert: DriftproofOverloaded
-        expr: sum by (job) (rate(driftproof_door_pushed_back_total{reason="busy"}[2m])) > 0
+        expr: sum by (job) (rate(driftproof_door_pushed_back_total{reason="busy"}[2m])) > 0 or max by (job) (avg_over_time(driftproof_door_pacing[2m])) > 0.5
         for: 10m
         labels: {severity: ticket}
         annotations:

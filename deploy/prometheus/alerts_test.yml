@@ -336,6 +336,20 @@ tests:
               summary: "Doors keep pushing appends back."
               runbook: docs/operate/runbook.md#driftproofoverloaded
 
+  - name: Paced
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_pacing{job="driftproof",instance="a"}', values: '0x29 1x60'}
+    alert_rule_test:
+      - {alertname: DriftproofOverloaded, eval_time: 29m}
+      - alertname: DriftproofOverloaded
+        eval_time: 42m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: "Doors keep pushing appends back."
+              runbook: docs/operate/runbook.md#driftproofoverloaded
+
   - name: SealingBehind
     interval: 1m
     input_series:

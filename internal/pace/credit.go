@@ -46,7 +46,7 @@ func FirstCredit(clients int) int {
 func (g *Governor) Grant(u *Use, cost int, trip wire.Trip, held time.Duration, now clock.Instant) Terms {
 	pause, bears := g.Pause(), longQueue
 	if u.earned >= hot { // its events cost least, so the others give way first
-		pause, bears = 0, 2*longQueue
+		pause, bears = 0, 3*longQueue
 	}
 	way, queued, first := trip.Duration(), held-g.behind.quickest, FirstCredit(g.clients)
 	if !g.IsCrowded() { // the sender was not told what to take off
@@ -76,14 +76,14 @@ func (u *Use) earn(cost int, gain float64, reach, cycle time.Duration, now clock
 	u.since, u.refused = now, false
 }
 
-// Refuse returns the terms of a refusal, which allow one batch at a time. A busy door's pause is as long as its refusals have lasted, so tries come ever more seldom.
+// Refuse returns the terms of a refusal, which allow one batch at a time. A busy door's pause is twice as long as its refusals have lasted, so tries come ever more seldom.
 func (g *Governor) Refuse(u *Use, status wire.Status, now clock.Instant) Terms {
 	if !u.refused {
 		u.refused, u.since, u.earned = true, now, u.earned/2
 	}
 	pause := longestRefusal
 	if status == wire.Busy {
-		pause = min(max(now.Sub(u.since), leastPause), pause)
+		pause = min(max(2*now.Sub(u.since), leastPause), pause)
 	}
 	return Terms{Pause: g.spread(max(pause, g.Pause()))}
 }

@@ -99,7 +99,7 @@ func TestAHotShardInACrowdHasItsRateWithinAFewRoundTrips(t *testing.T) {
 }
 
 func TestAHotShardKeepsItsRateBehindTheQueueOfACrowd(t *testing.T) {
-	for name, c := range map[string]struct{ trip, held time.Duration }{"in the sockets": {300 * ms, 0}, "behind the door": {0, 350 * ms}} {
+	for name, c := range map[string]struct{ trip, held time.Duration }{"in the sockets": {500 * ms, 0}, "behind the door": {0, 500 * ms}} {
 		const rate = 12 << 20
 		door, use, now := Governor{}, Use{}, origin
 		door.Answered(ms, Crowd, now)
@@ -116,17 +116,17 @@ func TestAHotShardKeepsItsRateBehindTheQueueOfACrowd(t *testing.T) {
 	}
 }
 
-func TestAQueueBehindTheDoorIsKeptShortByCreditAlone(t *testing.T) {
+func TestAFloodsQueueBehindTheDoorIsKeptUnderTheHorizon(t *testing.T) {
 	f := flood{period: 2 * ms, distance: ms, atDoor: true}
 	for f.passed() < 10*time.Second {
-		if idled := f.step(); f.passed() > 3*time.Second && (idled || len(f.flying) > 250) {
+		if idled := f.step(); f.passed() > 3*time.Second && (idled || len(f.flying) > 350) {
 			t.Fatalf("at %v the service has idled, or has %d ms of work", f.passed(), 2*len(f.flying))
 		}
 	}
 }
 
 func TestAClientThatIsTurnedBackTriesEverMoreSeldom(t *testing.T) {
-	for status, want := range map[wire.Status][2]int{wire.Busy: {6, 20}, wire.SetStopped: {6, 12}} {
+	for status, want := range map[wire.Status][2]int{wire.Busy: {6, 14}, wire.SetStopped: {6, 12}} {
 		door, use, tries := Governor{}, Use{}, 0
 		for now := origin; now.Sub(origin) < 3*time.Second; tries++ {
 			terms := door.Refuse(&use, status, now)

@@ -18,6 +18,7 @@ func (s *Bundler) Unanswered() (bytes int) {
 // Collect reports on the appends.
 func (s *Bundler) Collect(m metrics.Sink) {
 	m.Gauge("door_unanswered_bytes", "Bytes of appends that wait for the leader's answer.", float64(s.Unanswered()))
+	m.Flag("door_pacing", "1 if the door has made its clients pause within the last second, because their appends queue.", s.Pacing())
 	const pushed = "Appends turned back, to be sent again."
 	m.Counter("door_pushed_back_total", pushed, s.busy.Load(), "reason", "busy")
 	m.Counter("door_pushed_back_total", pushed, s.full.Load(), "reason", "disk_full")
