@@ -328,11 +328,18 @@ const inboxCheckGap = 5 * time.Second
 // no other effect. Its items must stay unchanged until the next page. The cursor is the number of the last event that was handled,
 // in decimal, and a checksum of the inbox's name. If later events were trimmed, the error is a *TrimmedError.
 func (b *Block) ReadInbox(name string, handle func(Event) ([]Item, error)) error {
+	return b.readInbox(name, handle, nil)
+}
+
+func (b *Block) readInbox(name string, handle func(Event) ([]Item, error), keeper *stateKeeper) error {
 	if b.readingInbox.Swap(true) {
 		return invalid(fmt.Errorf("%s is reading an inbox already, and has only one cursor", b.Name()))
 	}
 	defer b.readingInbox.Store(false)
 	r := inboxReader{block: b, client: b.lease.session.client, inbox: name, suffix: inbox.SuffixOf(name)}
+	if r.keeper = keeper; keeper != nil {
+		keeper.inboxReader = &r
+	}
 	err := r.read(b.Draining(), handle)
 	if cause := context.Cause(b.Draining()); cause != nil && errors.Is(err, cause) {
 		return nil
@@ -346,6 +353,7 @@ type inboxReader struct {
 	client        *Client
 	inbox, suffix string // the suffix follows the number in its cursors
 	partitions    int
+	keeper        *stateKeeper // or nil
 
 	items               []Item
 	bytes               int
@@ -357,8 +365,14 @@ func (r *inboxReader) partition() string { return fmt.Sprintf("%s/%d", r.inbox, 
 func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, error)) error {
 	if err := r.checkPartitions(ctx); err != nil {
 		return err
-	} else if err := r.resume(ctx); err != nil {
+	}
+	at, _ := inbox.ParseCursor(r.block.latestCursor())
+	if err := r.resume(ctx); err != nil {
 		return err
+	} else if r.keeper != nil {
+		if err := r.keeper.restore(ctx, at.Suffix == inbox.SkipsTrimmed); err != nil {
+			return err
+		}
 	}
 	pages, checkedAt := streamPager{pager: pager{client: r.client}, ctx: ctx}, r.client.clock.Now()
 	defer pages.stop()
@@ -370,6 +384,11 @@ func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, erro
 				return nil, err
 			}
 			checkedAt = now
+		}
+		if r.keeper != nil {
+			if err := cmp.Or(r.send(), r.keeper.saveIfDue(ctx)); err != nil {
+				return nil, err
+			}
 		}
 		page, err := pages.ask(request)
 		r.pageEnd = Seq(page.GetNext())

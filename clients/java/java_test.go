@@ -49,6 +49,8 @@ func TestJavaInterface(t *testing.T) {
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "arrivals", Partitions: 2}))
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "single", Partitions: 1}))
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "ordered", Partitions: 1}))
+	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "counting", Partitions: 1}))
+	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "counted", Shards: 1, Partitions: 1}))
 	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "exiting", Shards: 1}))
 	repository := filepath.Join(jvm.Programs(t), "../../repository")
 	run(t, cluster, []string{"mvn", "--offline", "--batch-mode", "-Dmaven.repo.local=" + repository, "surefire:test", "-Dtest=*IT"}, "ANOTHER_CA="+other.CAFile())

@@ -2,6 +2,7 @@
 //
 //	driftproof inbox create arrivals --partitions 4
 //	driftproof pool create depots --shards 64 --partitions 4
+//	driftproof retention set depot-state/ --prefix --max-bytes 1GiB
 //	tracking work &
 //	tracking serve 127.0.0.1:8080 &
 //	echo '{"parcel": "p17", "depot": "oslo", "note": "loaded", "to": "kiel"}' | tracking scan monday.log
@@ -14,7 +15,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log"
 	"net/http"
 	"os"
@@ -26,7 +26,7 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-const inbox, pool = "arrivals", "depots"
+const inbox, pool, snapshots = "arrivals", "depots", "depot-state"
 
 type scan struct {
 	Parcel string `json:"parcel"`
@@ -85,7 +85,7 @@ func (s scan) valid() bool {
 	return s.Parcel != "" && s.Depot != "" && driftproof.CheckSubject(s.Parcel+s.Depot+s.To) == nil
 }
 
-// work stores each scan in its depot's shard. The block's first shard takes the notices for other depots.
+// work reads the block's scans, and passes on the notices that they make.
 func work(client *driftproof.Client, b *driftproof.Block) error {
 	var relay errgroup.Group
 	ctx, stop := context.WithCancel(b.Draining())
@@ -95,20 +95,7 @@ func work(client *driftproof.Client, b *driftproof.Block) error {
 		}
 		return nil
 	})
-	err := b.ReadInbox(inbox, func(e driftproof.Event) ([]driftproof.Item, error) {
-		var s scan
-		if json.Unmarshal(e.Data, &s) != nil || !s.valid() {
-			log.Printf("skipping event %d of %s, which is not a scan", e.Seq, e.Shard)
-			return nil, nil //nolint:nilerr // an error would stop the partition for good
-		}
-		shard := b.First() + 1 + int(crc32.ChecksumIEEE([]byte(s.Depot)))%(b.Len()-1)
-		items := []driftproof.Item{{Shard: shard, Subject: s.Parcel, Data: e.Data}}
-		if s.To == "" {
-			return items, nil
-		}
-		notice, err := json.Marshal(scan{Parcel: s.Parcel, Depot: s.To, Note: fmt.Sprintf("expected after: %.1000s", s.Note)})
-		return append(items, driftproof.Item{Shard: b.First(), Data: notice}), err
-	})
+	err := b.ReadInboxWithState(inbox, snapshots, newTracker(b))
 	stop()
 	return errors.Join(err, relay.Wait())
 }

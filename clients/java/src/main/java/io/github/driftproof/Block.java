@@ -20,9 +20,12 @@ import java.util.zip.CRC32;
  */
 public final class Block extends Holding {
   private final AtomicBoolean readingInbox = new AtomicBoolean();
+  private final AtomicBoolean keepsState = new AtomicBoolean();
+  private final Client client;
 
-  Block(Grant grant) {
+  Block(Client client, Grant grant) {
     super(grant);
+    this.client = client;
   }
 
   /** Returns the pool's index of its first shard. */
@@ -123,11 +126,35 @@ public final class Block extends Holding {
    */
   public void readInbox(String inbox, Function<Event, List<Item>> place)
       throws InterruptedException {
+    read(inbox, place, null);
+  }
+
+  /**
+   * Does the same for a worker that has a state, of which it keeps snapshots in the stream {@code
+   * <snapshots>/<index>}.
+   *
+   * <p>First it loads the latest into the state, which must be new, and has that handle the events
+   * up to the cursor again, without their items. So the state includes each event once, whoever
+   * held the block before. Call it once for a grant.
+   */
+  public void readInbox(String inbox, String snapshots, InboxState state)
+      throws InterruptedException {
+    if (keepsState.getAndSet(true)) {
+      throw Errors.invalid(
+          "the state of %s may be ahead of its cursor: return from the handler, and the next grant"
+              + " loads it again",
+          name());
+    }
+    read(inbox, state::handle, new StateKeeper(client, this, snapshots, state));
+  }
+
+  private void read(String inbox, Function<Event, List<Item>> place, StateKeeper keeper)
+      throws InterruptedException {
     if (readingInbox.getAndSet(true)) {
       throw Errors.invalid("%s is reading an inbox already, and has only one cursor", name());
     }
     try {
-      untilDraining(() -> new InboxReader(this, inbox).read(place));
+      untilDraining(() -> new InboxReader(this, inbox, keeper).read(place));
     } finally {
       readingInbox.set(false);
     }

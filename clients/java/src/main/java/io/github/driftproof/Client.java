@@ -83,7 +83,8 @@ public final class Client implements AutoCloseable {
    * block's index, from its cursor on.
    */
   public Worker workBlocks(String pool, Handler<Block> handler) {
-    return join(pool, JoinPoolRequest.newBuilder().setBlocks(true), Block::new, handler);
+    var request = JoinPoolRequest.newBuilder().setBlocks(true);
+    return join(pool, request, grant -> new Block(this, grant), handler);
   }
 
   /** Is like {@link #work}, for the shares of a consumer group. */

@@ -24,7 +24,7 @@ final class InboxReader {
   private static final String PAST_END = "has been past the end of its partition";
 
   /** A cursor needs no mark of its own, since it goes back together with the inbox. */
-  private static final String ANY_MARK = "any";
+  static final String ANY_MARK = "any";
 
   private final Block block;
   private final Doors doors;
@@ -34,9 +34,14 @@ final class InboxReader {
   /** It follows the number in the cursors. */
   private final String suffix;
 
-  private long checkedAt;
+  /** It is null if the worker has no state. */
+  private final StateKeeper keeper;
 
-  InboxReader(Block block, String inbox) {
+  private long checkedAt;
+  private long handled;
+
+  InboxReader(Block block, String inbox, StateKeeper keeper) {
+    this.keeper = keeper;
     this.block = block;
     this.inbox = inbox;
     doors = block.grant.doors();
@@ -46,8 +51,13 @@ final class InboxReader {
 
   void read(Function<Event, List<Item>> place) throws InterruptedException {
     checkPartitions();
+    boolean skipsTrimmed = block.latestCursor().coded.toStringUtf8().strip().endsWith("+");
+    handled = resume();
+    if (keeper != null) {
+      keeper.restore(partition, handled, suffix, skipsTrimmed);
+    }
     var request =
-        ReadOptions.after(resume(), ANY_MARK).request.toBuilder().setShard(partition).build();
+        ReadOptions.after(handled, ANY_MARK).request.toBuilder().setShard(partition).build();
     try (var events = new Results<>(new StreamRead(doors, request, true))) {
       for (Event event = next(events); event != null && !block.isDraining(); ) {
         List<Item> items = place.apply(event);
@@ -55,6 +65,7 @@ final class InboxReader {
           return; // a function that has swallowed the interrupt may have returned too little
         }
         send(event, items);
+        handled = event.seq();
         event = next(events);
       }
     }
@@ -64,6 +75,9 @@ final class InboxReader {
     while (true) {
       if (block.index() == 0 && System.nanoTime() - checkedAt >= CHECK_GAP.toNanos()) {
         checkPartitions();
+      }
+      if (keeper != null) {
+        keeper.saveIfDue(handled);
       }
       try {
         return events.next(CHECK_GAP);

@@ -1,0 +1,168 @@
+package io.github.driftproof;
+
+import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.loop.Loop;
+import java.io.ByteArrayOutputStream;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Loads and saves the state of a block's reader, by the rules of the Go client's stateKeeper. */
+final class StateKeeper {
+  private static final int SNAPSHOT_EVENTS = 100_000;
+  private static final int BYTES_PER_EVENT = 100;
+  private static final int PART_BYTES = 1 << 20;
+  private static final Duration SNAPSHOT_AGE = Duration.ofMinutes(10);
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
+  /** It has the first and the last part of the latest whole snapshot, and the block's cursor. */
+  private static final Pattern CURSOR =
+      Pattern.compile("([1-9][0-9]{0,14}) ([0-9]{1,15}) ([0-9]{1,15})( [0-9a-f]+)");
+
+  private final Client client;
+  private final Block block;
+  private final String stream;
+  private final InboxState state;
+
+  private String suffix;
+
+  /** The last event that the latest snapshot includes. */
+  private long saved;
+
+  private int size;
+
+  /** The next snapshot must be taken by then. */
+  private long due = System.nanoTime();
+
+  /** It must not be taken before then. */
+  private long free = due;
+
+  StateKeeper(Client client, Block block, String snapshots, InboxState state) {
+    this.client = client;
+    this.block = block;
+    this.state = state;
+    stream = snapshots + "/" + block.index();
+  }
+
+  /** Brings the state to the cursor. An operator may have given up the events that are gone. */
+  void restore(String partition, long last, String inboxSuffix, boolean skipsTrimmed)
+      throws InterruptedException {
+    suffix = inboxSuffix;
+    load(last);
+    for (long handled = saved; handled < last; ) {
+      try (Results<Event> events = readAfter(partition, handled)) {
+        for (; handled < last; handled++) {
+          replay(next(events, partition));
+        }
+      } catch (TrimmedException gone) {
+        if (!skipsTrimmed) {
+          throw new TrimmedException(
+              String.format(
+                  "%s; the state of %s needs those events, since its snapshot ends at %d: to go on"
+                      + " without them, run `driftproof pool seek %2$s --cursor %d+`",
+                  gone.getMessage(), block.name(), saved, last),
+              gone.first());
+        }
+        handled = gone.first() - 1;
+      }
+    }
+  }
+
+  private void replay(Event event) throws InterruptedException {
+    try {
+      state.handle(event);
+    } catch (RuntimeException refusal) { // so an operator has moved the cursor past it
+      Loop.LOG.log(Level.WARNING, "the state leaves out its event " + event.seq(), refusal);
+    }
+    if (block.isDraining()) {
+      throw new InterruptedException();
+    }
+  }
+
+  /** Leaves the state new if there is no whole snapshot that the cursor has reached. */
+  private void load(long last) throws InterruptedException {
+    for (ShardInfo info = client.describe(stream); !info.cursor().isEmpty(); ) {
+      Matcher fields = CURSOR.matcher(info.cursor().coded.toStringUtf8());
+      if (!fields.matches()) {
+        throw Errors.invalid("the cursor of %s is not a snapshot's, so it has another use", stream);
+      }
+      long first = Long.parseLong(fields.group(1));
+      long handled = Long.parseLong(fields.group(3));
+      if (!fields.group(4).equals(suffix) || handled > last || first < info.first()) {
+        return;
+      }
+      var data = new ByteArrayOutputStream();
+      try (Results<Event> parts = readAfter(stream, first - 1)) {
+        for (long part = first; part <= Long.parseLong(fields.group(2)); part++) {
+          data.writeBytes(next(parts, stream).data());
+        }
+      } catch (TrimmedException gone) {
+        info = client.describe(stream);
+        continue;
+      }
+      saved = handled;
+      size = data.size();
+      state.restore(data.toByteArray());
+      return;
+    }
+  }
+
+  private Results<Event> readAfter(String shard, long seq) {
+    return client.read(shard, ReadOptions.after(seq, InboxReader.ANY_MARK));
+  }
+
+  private static Event next(Results<Event> events, String shard) throws InterruptedException {
+    Event event = events.next();
+    if (event == null) {
+      throw Errors.invalid("%s ends before an event that the state needs", shard);
+    }
+    return event;
+  }
+
+  /** Is called between two events, with the last that was handled. */
+  void saveIfDue(long last) throws InterruptedException {
+    long now = System.nanoTime();
+    if (last == saved) {
+      due = now + SNAPSHOT_AGE.toNanos();
+    }
+    boolean few = last - saved < Math.max(SNAPSHOT_EVENTS, size / BYTES_PER_EVENT);
+    if (now - free < 0 || now - due < 0 && few) {
+      return;
+    }
+    block.flush(); // a snapshot must never be ahead of the stored cursor
+    Optional<Lease> acquired = client.tryAcquire(stream);
+    if (acquired.isEmpty()) {
+      Loop.LOG.log(Level.WARNING, "a snapshot waits, since another worker holds " + stream);
+      free = now + RETRY.toNanos();
+      return;
+    }
+    Lease store = acquired.get();
+    try {
+      if (block.isHeld()) { // a later holder cannot write until this lease is fenced
+        save(store, last);
+      }
+    } finally {
+      store.releaseAsync();
+    }
+  }
+
+  private void save(Lease store, long last) throws InterruptedException {
+    byte[] data = state.snapshot();
+    long first = store.next();
+    int parts = Math.max((int) ((data.length + PART_BYTES - 1L) / PART_BYTES), 1);
+    Cursor whole = Cursor.of(first + " " + (first + parts - 1) + " " + last + suffix);
+    for (int part = 0; part < parts; part++) {
+      int end = (int) Math.min(data.length, (part + 1L) * PART_BYTES);
+      store.send(
+          Message.of(Arrays.copyOfRange(data, part * PART_BYTES, end)),
+          part == parts - 1 ? whole : store.cursor());
+    }
+    store.flush();
+    saved = last;
+    size = data.length;
+    due = System.nanoTime() + SNAPSHOT_AGE.toNanos();
+  }
+}

@@ -1,0 +1,177 @@
+package driftproof
+
+import (
+	"context"
+	"encoding"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// InboxState is what a worker remembers of the events of one block, such as each parcel's last scan.
+type InboxState interface {
+	// Handle takes the partition's next event, and returns its items. The state and the outcome must depend on the events alone,
+	// and an error must leave the state as it was.
+	Handle(Event) ([]Item, error)
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}
+
+// ReadInboxWithState is ReadInbox for a worker that has a state. It keeps snapshots of that in the stream "<snapshots>/<block's index>".
+// First it loads the latest into state, which must be new, and has that handle the events up to the block's cursor again, without
+// their items. So the state includes each event once, whoever held the block before. Call it once for a grant.
+func (b *Block) ReadInboxWithState(inbox, snapshots string, state InboxState) error {
+	if b.keepsState.Swap(true) {
+		return invalid(fmt.Errorf("the state of %s may be ahead of its cursor: return from the handler, and the next grant loads it again", b.Name()))
+	}
+	return b.readInbox(inbox, state.Handle, &stateKeeper{state: state, stream: fmt.Sprintf("%s/%d", snapshots, b.Index())})
+}
+
+// A snapshot is due after so many events, or after one for each bytesPerEvent of the last snapshot if that is more. Any event is in
+// one after snapshotAge, since the inbox will not keep it for ever. The Java client has the same figures, and journal/worker-state.md the design.
+const (
+	snapshotEvents, bytesPerEvent = 100_000, 100
+	snapshotAge, snapshotRetry    = 10 * time.Minute, 5 * time.Second
+)
+
+// snapshotCursor is the form of the cursor of a stream of snapshots. It has the numbers of the latest whole one's first and last part,
+// and then the block's cursor that the state stands at.
+const snapshotCursor = "%d %d %d%s"
+
+// stateKeeper loads and saves the state of a block's reader.
+type stateKeeper struct {
+	*inboxReader
+	state  InboxState
+	stream string
+
+	saved     Seq // the last event that the latest snapshot includes
+	size      int
+	due, free clock.Instant // the next must be taken by then, and not before then
+}
+
+// restore brings the state to the reader's cursor. skipsTrimmed says that an operator has given up the events that are gone.
+func (k *stateKeeper) restore(ctx context.Context, skipsTrimmed bool) error {
+	if err := k.load(ctx); err != nil {
+		return fmt.Errorf("loading the snapshot in %s: %w", k.stream, err)
+	}
+	k.due = k.client.clock.Now() // the events to replay may be old
+	for from := k.saved + 1; from <= k.last; {
+		err := k.replay(ctx, &from)
+		if gone, ok := errors.AsType[*TrimmedError](err); ok && skipsTrimmed {
+			from = gone.First
+		} else if ok {
+			return fmt.Errorf("%w; the state of %s needs those events, since its snapshot ends at %d: to go on without them, run `driftproof pool seek %[2]s --cursor %[4]d+`",
+				err, k.block.Name(), k.saved, k.last)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// load leaves the state new if there is no whole snapshot that the cursor has reached.
+func (k *stateKeeper) load(ctx context.Context) error {
+	for {
+		info, err := k.client.Describe(ctx, k.stream)
+		if err != nil || len(info.Cursor) == 0 {
+			return err
+		}
+		var first, last, handled Seq
+		var name string
+		if _, err := fmt.Sscanf(string(info.Cursor), snapshotCursor, &first, &last, &handled, &name); err != nil || first == 0 || last < first || last >= info.Next {
+			return invalid(fmt.Errorf("the cursor %q is not that of a snapshot, so the stream has another use", info.Cursor))
+		} else if " "+name != k.suffix || handled > k.last || first < info.First {
+			return nil
+		}
+		data, err := k.readParts(ctx, first, last)
+		if _, trimmed := errors.AsType[*TrimmedError](err); trimmed {
+			continue
+		} else if err != nil {
+			return err
+		}
+		k.saved, k.size = handled, len(data)
+		return k.state.UnmarshalBinary(data)
+	}
+}
+
+func (k *stateKeeper) readParts(ctx context.Context, first, last Seq) (data []byte, _ error) {
+	for part, err := range k.client.Read(ctx, k.stream, ReadOptions{From: first, Mark: epoch.AnyMark}) {
+		if data = append(data, part.Data...); err != nil || part.Seq == last {
+			return data, err
+		}
+	}
+	return nil, fmt.Errorf("the stream ends before its event %d", last)
+}
+
+func (k *stateKeeper) replay(ctx context.Context, from *Seq) error {
+	for e, err := range k.client.Read(ctx, k.partition(), ReadOptions{From: *from, Mark: epoch.AnyMark}) {
+		if err != nil {
+			return err
+		} else if _, err := k.state.Handle(e); err != nil && ctx.Err() == nil { // so an operator has moved the cursor past it
+			k.client.config.Logger.Warn("driftproof: the state leaves out an event that it refuses", "shard", e.Shard, "seq", e.Seq, "error", err)
+		}
+		if *from = e.Seq + 1; e.Seq == k.last || ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return fmt.Errorf("%s ends before its event %d", k.partition(), k.last)
+}
+
+// saveIfDue is called between two pages.
+func (k *stateKeeper) saveIfDue(ctx context.Context) error {
+	now := k.client.clock.Now()
+	if k.last == k.saved {
+		k.due = now.Add(snapshotAge)
+	}
+	if now < k.free || now < k.due && int(k.last-k.saved) < max(snapshotEvents, k.size/bytesPerEvent) {
+		return nil
+	} else if _, err := k.block.Flush(ctx); err != nil { // a snapshot must never be ahead of the stored cursor
+		return err
+	}
+	store, err := k.block.lease.session.TryAcquire(ctx, k.stream)
+	if errors.Is(err, ErrBusy) {
+		k.client.config.Logger.Warn("driftproof: a snapshot waits, since another worker holds its stream", "shard", k.stream)
+		k.free = now.Add(snapshotRetry)
+		return nil
+	} else if err == nil {
+		err = errors.Join(k.save(ctx, store), store.Release(context.WithoutCancel(ctx)))
+	}
+	if err != nil {
+		return fmt.Errorf("saving a snapshot in %s: %w", k.stream, err)
+	}
+	return nil
+}
+
+// save writes nothing for a block that may have a later holder. One that comes afterward cannot write until this lease is fenced.
+func (k *stateKeeper) save(ctx context.Context, store *Lease) error {
+	if !k.block.Held() {
+		return nil
+	}
+	data, err := k.state.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	parts, first := slices.Collect(slices.Chunk(data, wire.MaxEventBytes)), store.Next()
+	if len(parts) == 0 {
+		parts = [][]byte{nil}
+	}
+	for i, part := range parts {
+		cursor := store.Cursor()
+		if i == len(parts)-1 {
+			cursor = fmt.Appendf(nil, snapshotCursor, first, first+Seq(i), k.last, k.suffix)
+		}
+		if err := store.Send(ctx, cursor, part); err != nil {
+			return err
+		}
+	}
+	if _, err := store.Flush(ctx); err != nil {
+		return err
+	}
+	k.saved, k.size, k.due = k.last, len(data), k.client.clock.Now().Add(snapshotAge)
+	return nil
+}
