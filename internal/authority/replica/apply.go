@@ -60,13 +60,11 @@ func trailingRenewals(entries []consensus.Entry) (n int) {
 // fillBatch fills the batch with the first of the entries, and returns how many it took.
 func (r *Replica) fillBatch(entries []consensus.Entry) (n int) {
 	r.batch.Reset(r.machine) // only this goroutine changes the machine
-	for n < len(entries) && r.batch.Add(entries[n].Index, entries[n].Data, !r.proposed(entries[n])) {
+	for n < len(entries) && r.batch.Add(entries[n].Index, entries[n].Data, !r.commits.Proposed(entries[n].Term)) {
 		n++
 	}
 	return n
 }
-
-func (r *Replica) proposed(e consensus.Entry) bool { return e.Term == r.leader.lastTerm.Load() }
 
 // applyBatch applies the batch's entries, which are the first of those that wait. It reports whether a ledger grew.
 func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool) {
@@ -85,7 +83,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 	for i, e := range entries {
 		out := &outcomes[i]
 		if !out.Quiet {
-			r.leader.appliedTerm.Store(e.Term)
+			r.commits.NoteApplied(e.Term)
 		}
 		r.sample.Keep(i)
 		r.readers.Watchers.OnEntry(r.machine, out)
@@ -101,8 +99,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		}
 		setsChanged, grew = setsChanged || out.Sets, grew || out.Verdicts || out.Sets
 	}
-	r.leader.dealing.Store(r.machine.HasWork())
-	r.leader.shortestLease.Store(int64(r.machine.ShortestLease()))
+	r.commits.NoteState(r.machine.HasWork(), r.machine.ShortestLease())
 	r.lastTrim.Store(r.machine.LastTrim())
 	r.remember(r.machine)
 	newEpoch := r.noteReached()

@@ -93,7 +93,7 @@ func (b *bars) update() {
 	}
 	isListed := func(id uint64) bool { return listed[id] != nil }
 	leavers = append(leavers, b.recorded.update(barred, isListed)...)
-	leads := s.Leading && b.leader.appliedTerm.Load() >= s.Term
+	leads := s.Leading && b.commits.HasApplied(s.Term)
 	if leads {
 		b.decide(listed, barred, leavers, now)
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/commit"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -15,7 +16,7 @@ import (
 // epochs is what the replica keeps about the machine's epochs outside its lock.
 type epochs struct {
 	named atomic.Bool // the machine has one
-	// proposedIn is the latest term in which this server has proposed the first. It needs the leader's lock.
+	// proposedIn is the latest term in which this server has proposed the first. Only the consensus loop uses it.
 	proposedIn uint64
 	halt       halting
 	// recovered is what the latest recovery that this process has applied was begun with, or nil.
@@ -55,7 +56,7 @@ func (r *Replica) describeWait() (reasons []string) {
 // ownCommand returns an entry whose answer nobody waits for.
 func (r *Replica) ownCommand(req *pb.Request) []byte {
 	entry := wire.CommandsEntry(wire.KindCommands, 0, req)
-	wire.StampEntry(entry, ownLink, r.cfg.Clock.Wall().UnixMilli())
+	wire.StampEntry(entry, commit.OwnLink, r.cfg.Clock.Wall().UnixMilli())
 	return entry
 }
 

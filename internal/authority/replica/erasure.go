@@ -74,10 +74,7 @@ func (r *Replica) turnBackErased(door *doorLink, entry []byte) bool {
 
 // turnBackWaiting follows an erasure's second cut. The bundles that wait for room in the log may be from before the erasure too.
 func (r *Replica) turnBackWaiting() {
-	r.leader.mu.Lock()
-	waiting := r.leader.lanes.Withdraw()
-	r.leader.mu.Unlock()
-	for _, entry := range waiting {
+	for _, entry := range r.commits.Withdraw() {
 		var b wire.Bundle
 		e, _ := wire.ParseEntry(entry)
 		if door := r.doors.get(e.Link); door != nil && b.Parse(e.Body) == nil {

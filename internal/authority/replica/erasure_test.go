@@ -47,14 +47,11 @@ func wantTurnedBack(t *testing.T, frames *wire.Reader) {
 func TestABundleThatWaitsForTheLogIsTurnedBackByAnErasure(t *testing.T) {
 	r := startAlone(t)
 	l := r.acquire("a")
-	r.leader.mu.Lock()
-	r.leader.lanes.Applied(r.leader.lanes.Term(), wire.KindAppends, -1<<30) // so the log seems full for good
-	r.leader.mu.Unlock()
+	r.commits.Free(r.commits.Term(), wire.KindAppends, -1<<30) // so the log seems full for good
 	frames := r.sendSecret(l, 0)
 	r.until("the bundle waits", func() bool {
-		r.leader.mu.Lock()
-		defer r.leader.mu.Unlock()
-		return r.leader.lanes.Unapplied() > 1<<30
+		unapplied, _ := r.commits.Backlog()
+		return unapplied > 1<<30
 	})
 	r.eraseAndCut()
 	wantTurnedBack(t, frames)

@@ -3,9 +3,11 @@ package replica
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/commit"
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
@@ -46,8 +48,9 @@ type halting struct {
 	inquiry   inquiry
 }
 
-// inquiry is how long this server has asked as the leader. It needs the leader's lock.
+// inquiry is how long this server has asked as the leader. It needs its lock.
 type inquiry struct {
+	mu             sync.Mutex
 	term, raisedIn uint64
 	at             clock.Instant
 	inTerm, inAll  time.Duration
@@ -77,6 +80,8 @@ type dueHalt struct {
 // inquire returns whether the lanes must wait, and what enters the log meanwhile. It is called inside the consensus loop.
 func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries [][]byte) {
 	h := &r.epochs.halt
+	h.inquiry.mu.Lock()
+	defer h.inquiry.mu.Unlock()
 	if due := h.due.Swap(nil); due != nil && due.term == term {
 		h.proposedIn.Store(term)
 		return true, [][]byte{r.raiseForEpochs(), r.ownCommand(&pb.Request{Body: &pb.Request_Halt{Halt: due.Halt}})}
@@ -94,7 +99,7 @@ func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries []
 	return h.unproven.Load(), nil
 }
 
-// hasAsked reports whether the leader of a term has given the other nodes their chance. It needs the leader's lock.
+// hasAsked reports whether the leader of a term has given the other nodes their chance. It needs the inquiry's lock.
 func (r *Replica) hasAsked(term uint64) bool {
 	h := &r.epochs.halt
 	latest := r.doors.reached.Load().chain().Last()
@@ -108,7 +113,7 @@ func (r *Replica) hasAsked(term uint64) bool {
 	return h.inquiry.inTerm > rebootInquiry && r.controller.HeardASet(term) && (r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
 }
 
-// asksInVain reports whether the leader of a term has had time to hear a set, and has heard none. It needs the leader's lock.
+// asksInVain reports whether the leader of a term has had time to hear a set, and has heard none. It needs the inquiry's lock.
 func (r *Replica) asksInVain(term uint64) bool {
 	h := &r.epochs.halt
 	return h.unproven.Load() && h.proposedIn.Load() != term && h.inquiry.term == term && h.inquiry.inTerm > rebootInquiry && !r.controller.HeardASet(term)
@@ -128,11 +133,11 @@ func (r *Replica) giveUpInquiry() error {
 			return nil
 		})
 	}
-	r.leader.mu.Lock() // the inquiry must not end meanwhile
+	h.inquiry.mu.Lock() // the inquiry must not end meanwhile
 	if halt.Seen != nil && r.asksInVain(s.Term) && !h.checking.Load() {
 		h.due.CompareAndSwap(nil, &dueHalt{s.Term, halt})
 	}
-	r.leader.mu.Unlock()
+	h.inquiry.mu.Unlock()
 	r.node.Wake()
 	return r.unavailable("has yet to hear what the other nodes know to be committed")
 }
@@ -157,8 +162,8 @@ func (r *Replica) describeInquiry() []string {
 	if h := &r.epochs.halt; !h.unproven.Load() || !h.unwitnessed.Load() {
 		return nil
 	}
-	r.leader.mu.Lock()
-	defer r.leader.mu.Unlock()
+	r.epochs.halt.inquiry.mu.Lock()
+	defer r.epochs.halt.inquiry.mu.Unlock()
 	if r.asksInVain(r.raft.Load().Term) {
 		return []string{sets.Inquires + ", and serves nothing until most nodes of one storage set have said what they know to be committed: " +
 			"start them. If every set is gone for good, vouch for a majority of the servers"}
@@ -187,8 +192,8 @@ func (r *Replica) waitProven(ctx context.Context) error {
 func (r *Replica) noteInquired(e consensus.Entry) {
 	if h := &r.epochs.halt; h.unproven.Load() && len(e.Data) > 0 {
 		parsed, err := wire.ParseEntry(e.Data)
-		own := err != nil || parsed.Kind == wire.KindCommands && parsed.Link == ownLink
-		if s := r.raft.Load(); !own && s.Leader != 0 && e.Term == s.Term && !r.proposed(e) {
+		own := err != nil || parsed.Kind == wire.KindCommands && parsed.Link == commit.OwnLink
+		if s := r.raft.Load(); !own && s.Leader != 0 && e.Term == s.Term && !r.commits.Proposed(e.Term) {
 			h.prove()
 		}
 	}

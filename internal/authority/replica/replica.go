@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/balance"
+	"github.com/driftproof/driftproof/internal/authority/commit"
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
@@ -105,7 +106,7 @@ type Replica struct {
 	epochs            epochs
 	snapshots         snapshots
 	space             space
-	leader            leader
+	commits           commit.Path
 	balancing         balancing
 	doors             doors
 	relay             atomic.Pointer[Relay]

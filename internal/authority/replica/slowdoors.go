@@ -12,9 +12,7 @@ import (
 // While the log is the bottleneck, trips only show which doors have bundles to send. Clients that left those would
 // gain nothing, and their appends would be logged twice.
 func (r *Replica) judgeDoors() {
-	r.leader.mu.Lock()
-	backlogged := r.leader.lanes.Backlogged()
-	r.leader.mu.Unlock()
+	_, backlogged := r.commits.Backlog()
 	backlogged = backlogged || r.doors.carrying.Load()
 	s, d := r.raft.Load(), &r.doors
 	groups, addrs := map[bool][]*health.Meter{}, map[*health.Meter]string{}

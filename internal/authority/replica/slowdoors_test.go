@@ -31,8 +31,8 @@ func TestNoDoorIsSlowWhileTheLogIsTheBottleneck(t *testing.T) {
 	if len(judge.doors.slow) != 1 {
 		t.Fatalf("with room in the log, the slow doors are %v", judge.doors.slow)
 	}
-	judge.leader.lanes.Lead(1)
-	judge.leader.lanes.Add(wire.KindAppends, make([]byte, 16<<20))
+	judge.commits.Lead(1)
+	must(judge.commits.Add(1, append(wire.BeginEntry(nil, wire.KindAppends, 1), make([]byte, 16<<20)...), 0))
 	if judge.judgeDoors(); len(judge.doors.slow) != 0 {
 		t.Errorf("with a backlog, the slow doors are %v", judge.doors.slow)
 	}

@@ -108,9 +108,8 @@ func (r *Replica) cutEarly() {
 
 // checkDisk counts as used the space that accepted appends will take: each goes into the log, and then into a run.
 func (r *Replica) checkDisk() {
-	r.leader.mu.Lock()
-	owed := 2 * uint64(r.leader.lanes.Unapplied())
-	r.leader.mu.Unlock()
+	unapplied, _ := r.commits.Backlog()
+	owed := 2 * uint64(unapplied)
 	report, err := r.storage.Report(r.ctx)
 	if err != nil {
 		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)

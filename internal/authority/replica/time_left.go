@@ -20,7 +20,7 @@ import (
 func (r *Replica) answerEarly(term uint64, entry []byte, held lanes.Held) {
 	var commands pb.Commands
 	e, _ := wire.ParseEntry(entry)
-	if _, unanswered := r.leader.uncounted(held); !unanswered || wire.ParseMessage(e.Body, &commands) != nil ||
+	if _, unanswered := r.commits.Uncounted(held); !unanswered || wire.ParseMessage(e.Body, &commands) != nil ||
 		slices.ContainsFunc(commands.GetRequests(), func(c *pb.Request) bool { return c.GetRenew() == nil }) {
 		return
 	}
@@ -45,7 +45,7 @@ func (r *Replica) isStillHeldAfter(wait time.Duration, held lanes.Held) bool {
 	for ; wait > 0; wait -= beat {
 		if clock.Sleep(r.ctx, r.cfg.Clock, min(wait, beat)) != nil {
 			return false
-		} else if _, unanswered := r.leader.uncounted(held); !unanswered {
+		} else if _, unanswered := r.commits.Uncounted(held); !unanswered {
 			return false
 		}
 	}
@@ -59,7 +59,7 @@ func (r *Replica) tellTimeLeft(term uint64, e wire.Entry, renewals []*pb.Request
 	if r.barrier(r.ctx) != nil || !r.node.LeadsIn(term) {
 		return false
 	}
-	uncounted, unanswered := r.leader.uncounted(held)
+	uncounted, unanswered := r.commits.Uncounted(held)
 	if !unanswered {
 		return false
 	}
@@ -75,10 +75,4 @@ func (r *Replica) tellTimeLeft(term uint64, e wire.Entry, renewals []*pb.Request
 	r.stageReached(door)
 	door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: responses})
 	return true
-}
-
-func (l *leader) uncounted(held lanes.Held) (time.Duration, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.lanes.Uncounted(held)
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/authority/commit"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -16,7 +17,7 @@ func TestTheLeaderLogsNothingThatWouldStopTheServers(t *testing.T) {
 	l := r.acquire("s")
 	req := &pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}
 	req.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
-	if err := r.enqueue(ownLink, r.raft.Load().Term, wire.CommandsEntry(wire.KindCommands, 0, req)); !errors.Is(err, wire.ErrVersion) {
+	if err := r.enqueue(commit.OwnLink, r.raft.Load().Term, wire.CommandsEntry(wire.KindCommands, 0, req)); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("an entry with an unknown field gave %v", err)
 	}
 	if r.renew(l); r.Err() != nil {

@@ -20,7 +20,7 @@ func (r *Replica) view(f func(*state.Machine) error) (uint64, error) {
 
 // viewAs is view for a caller who goes on to act with the view of Raft that it has loaded.
 func (r *Replica) viewAs(s *controller.RaftView, f func(*state.Machine) error) (uint64, error) {
-	if s.Leading && r.leader.appliedTerm.Load() < s.Term {
+	if s.Leading && !r.commits.HasApplied(s.Term) {
 		return 0, r.unavailable("has just become the leader, and is still applying the log")
 	} else if err := r.checkVersion(); s.Leading && err != nil {
 		return 0, err
