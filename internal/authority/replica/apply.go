@@ -27,7 +27,6 @@ func (a app) Apply(entries []consensus.Entry) {
 	a.snapshots.between.Lock()
 	defer a.snapshots.between.Unlock()
 	a.applying.Store(true)
-	a.applyLoad.begin(a.cfg.Clock.Now())
 	grew, unhurried := false, trailingRenewals(entries)
 	for len(entries) > 0 && a.ctx.Err() == nil {
 		n := a.fillBatch(entries)
@@ -43,7 +42,6 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	a.applying.Store(false)
 	a.applied.Fire()
-	a.applyLoad.end(a.cfg.Clock.Now())
 }
 
 // trailingRenewals counts the entries of renewals at the end, which can wait for the answers before them to be written.
@@ -77,57 +75,14 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.fail(fmt.Errorf("applying log entry %d: %w", entries[0].Index, err))
 		return false
 	}
-	last, now, setsChanged := entries[len(entries)-1], r.machine.ServiceTime(), false
+	last, now := entries[len(entries)-1], r.machine.ServiceTime()
 	r.index = last.Index
-	r.noteInquired(last)
-	for i, e := range entries {
-		out := &outcomes[i]
-		if !out.Quiet {
-			r.commits.NoteApplied(e.Term)
-		}
-		r.sample.Keep(i)
-		r.readers.Watchers.OnEntry(r.machine, out)
-		if out.Epoch {
-			r.noteEpochs()
-			r.noteRecovery(out)
-		}
-		if out.Verify {
-			r.beginVerification()
-		}
-		if len(out.Cuts) > 0 {
-			r.reachCut(out.Cuts)
-		}
-		setsChanged, grew = setsChanged || out.Sets, grew || out.Verdicts || out.Sets
-	}
-	r.commits.NoteState(r.machine.HasWork(), r.machine.ShortestLease())
-	r.lastTrim.Store(r.machine.LastTrim())
-	r.remember(r.machine)
-	newEpoch := r.noteReached()
-	var erasureCut bool
-	if setsChanged {
-		layout := r.machine.Layout()
-		erasureCut = r.layout.Swap(layout).GetErasureCut() < layout.GetErasureCut()
-		r.logNeededAfter.Store(r.machine.LogNeededAfter())
-	}
-	clusterVersion, raised, barred := r.machine.Version(), outcomes[0].Raised, outcomes[0].Barred || outcomes[0].Limited // a command is a batch by itself
-	if barred {
-		r.barredKeys.Store(&barredKeys{r.machine.BarredKeys(), r.machine.KeyRates(), r.index})
-	}
+	changed := r.watch(entries, outcomes)
 	r.mu.Unlock()
 
-	for _, c := range outcomes[0].Administered {
-		r.logCommand(c, last.Index)
-	}
-	if erasureCut {
-		r.turnBackWaiting()
-	}
-	if err := r.noteVersion(clusterVersion, raised.GetRelease()); err != nil {
+	if err := r.actOn(changed, &outcomes[0], last.Index); err != nil {
 		r.fail(err)
 		return false
-	}
-	if raised != nil || newEpoch || (setsChanged || barred) && r.raft.Load().Leading {
-		r.announce()
-		r.controller.Wake()
 	}
 	for i, e := range entries {
 		if !outcomes[i].Quiet {
@@ -136,7 +91,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.countLogged(e, &outcomes[i])
 	}
 	r.maybeSnapshot(last.Index, now)
-	return grew
+	return changed.ledgers
 }
 
 // noteStored does all that must look at each append of an entry. It runs on the goroutine of the entry's set.

@@ -77,8 +77,6 @@ type Replica struct {
 	vouches         vouches
 	changingMembers chan struct{} // a lock, so that member requests are acted on in the order of their turns
 
-	applyLoad applyLoad
-
 	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
 	// readers hold it briefly, since every append waits for them.
 	mu      sync.RWMutex
