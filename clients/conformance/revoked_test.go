@@ -26,6 +26,10 @@ type revokedNode struct {
 func (w *world) certificate(server uint64, renewed bool) tls.Certificate {
 	ca, err := security.LoadAuthority(filepath.Dir(w.cluster.CAFile()))
 	w.must(err)
+	return w.certificateBy(ca, server, renewed)
+}
+
+func (w *world) certificateBy(ca *security.Authority, server uint64, renewed bool) tls.Certificate {
 	dir := w.TempDir()
 	w.must(ca.Issue(dir, security.Identity{Cluster: w.client.Cluster(), Server: server}, []string{"127.0.0.1", w.hostName()}, time.Now(), time.Hour))
 	if renewed {

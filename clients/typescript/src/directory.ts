@@ -1,3 +1,4 @@
+import type { Bulletin } from "./bulletin.js";
 import type { ClusterStatus } from "./gen/driftproof/v1/driftproof_pb.js";
 import { names } from "./names.js";
 import type { Settings } from "./settings.js";
@@ -75,13 +76,21 @@ export class Directory {
 
   learn(status: ClusterStatus): void {
     this.version = Math.max(this.version, status.clusterVersion);
-    const { addrs, discover } = this.settings;
-    const usable = (addr: string) => addrs.includes(addr) || (discover && !this.settings.objection(addr));
-    this.gateways = status.gateways.filter(usable);
-    this.servers = serversOf(status).filter(usable);
-    this.zones = status.doorZones;
+    this.#list(status.gateways, serversOf(status), status.doorZones);
     for (const holder of status.revocations?.revoked ?? []) this.settings.revoked.add(holder);
     for (const holder of status.revocations?.readmitted ?? []) this.settings.revoked.delete(holder);
+  }
+
+  learnFrom(bulletin: Bulletin): void {
+    const servers = bulletin.all("server");
+    const gateways = bulletin.all("door").filter((addr) => !servers.includes(addr));
+    this.#list(gateways, servers, Object.fromEntries(bulletin.all("zone").map((line) => line.split(/ (.*)/))));
+  }
+
+  #list(gateways: string[], servers: string[], zones: Record<string, string>): void {
+    const { addrs, discover } = this.settings;
+    const usable = (addr: string) => addrs.includes(addr) || (discover && !this.settings.objection(addr));
+    [this.gateways, this.servers, this.zones] = [gateways.filter(usable), servers.filter(usable), zones];
     for (const addr of this.servers) names.prepare(addr);
   }
 }

@@ -3,6 +3,7 @@ import { Door, type Request } from "./door.js";
 import type { Doors } from "./doors.js";
 import { DriftproofError, messageOf } from "./errors.js";
 import type { ClusterStatus } from "./gen/driftproof/v1/driftproof_pb.js";
+import { Inquiry } from "./inquiry.js";
 import type { Settings } from "./settings.js";
 import { jitter, onAbort, pause, sharedController } from "./waiting.js";
 
@@ -24,7 +25,13 @@ export async function findCluster(doors: Doors, settings: Settings): Promise<voi
     const waitingFor = (obstacle: string) => {
       doors.watch.obstacle = obstacle;
     };
-    if (settings.tls) await settings.revoked.ask(settings.addrs, () => settings.ca(), signal, waitingFor);
+    if (settings.tls) {
+      const inquiry = new Inquiry(settings);
+      await inquiry.run(signal, waitingFor);
+      const bulletin = settings.discover ? inquiry.about(doors.directory.cluster) : undefined;
+      if (bulletin) doors.directory.learnFrom(bulletin);
+      await doors.watch.begin(inquiry.unanswered);
+    }
     for (let pauseMs = 200; !doors.directory.cluster; pauseMs = Math.min(2 * pauseMs, LONGEST_IDENTIFY_PAUSE_MS)) {
       await identify(doors, settings, signal);
       if (!doors.directory.cluster) await pause(jitter(pauseMs), signal);

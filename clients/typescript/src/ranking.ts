@@ -91,6 +91,15 @@ export class Ranking {
     }
   }
 
+  /** Returns the best door, unless it was not given and takes no connection, as where its address is translated. */
+  async first(): Promise<string | undefined> {
+    await this.measure("");
+    const isReached = (addr: string) => this.#directory.settings.addrs.includes(addr) || this.#of(addr).tripMs > 0;
+    const best = this.tiers()[0]?.addr;
+    if (best && !isReached(best)) await this.#time(best);
+    return this.tiers().find(({ addr }) => isReached(addr))?.addr;
+  }
+
   async #time(addr: string): Promise<void> {
     let tripMs = await timeConnecting(addr);
     for (let n = 1; n < TIMINGS && SAME_SITE_MS < tripMs && tripMs < Infinity; n++) {

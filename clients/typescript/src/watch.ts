@@ -91,6 +91,13 @@ export class Watch {
     this.#stay = new Stay(new Door(addrs[Math.floor(Math.random() * addrs.length)] ?? "", directory));
   }
 
+  /** Chooses the first door, before any call. */
+  async begin(unanswered: string[]): Promise<void> {
+    for (const addr of unanswered) this.#ranking.eject(addr);
+    const first = await this.#ranking.first();
+    if (first) this.#stay = new Stay(new Door(first, this.#directory));
+  }
+
   /** Returns the door to call. If it is dead, that waits for another. */
   async door(signal?: AbortSignal): Promise<Door> {
     while (!this.#closed && this.#stay.health === "dead") await unlessAborted(this.#moved.wait(), signal);

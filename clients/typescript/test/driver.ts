@@ -52,7 +52,8 @@ let untilBreak = 0;
 const hosts = process.env.DRIVER_HOSTS;
 if (hosts) {
   const lookup = async () =>
-    (await readFile(hosts, "utf8")).match(/^\S+/gm)?.map((address) => ({ address, family: 4 }));
+    (await readFile(hosts, "utf8")).match(/^\S+/gm)?.map((address) => ({ address, family: 4 })) ??
+    Promise.reject(Object.assign(new Error("no such name"), { code: "ENOTFOUND" }));
   Object.assign(dns, { lookup });
   syncBuiltinESMExports();
 }

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Iterable
 
+from ._bulletin import Bulletin
 from ._errors import InvalidError
 from ._names import Names
 from ._revoked import Revoked
@@ -69,14 +70,21 @@ class Directory:
         return self._ca
 
     def learn(self, status: pb.ClusterStatus) -> None:
-        def usable(addrs: Iterable[str]) -> set[str]:
-            return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
-
         self.version = max(self.version, status.cluster_version)
-        self.gateways, self.servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
-        self.zones = dict(status.door_zones)
+        self._list(status.gateways, (m.member.door_addr for m in status.members), dict(status.door_zones))
         if self.access.tls:
             self.revoked.holders.update(status.revocations.revoked)
             self.revoked.holders.difference_update(status.revocations.readmitted)
+
+    def learn_from(self, bulletin: Bulletin) -> None:
+        said = bulletin.said
+        zones = dict(line.partition(" ")[::2] for line in said["zone"])
+        self._list({*said["door"]} - {*said["server"]}, said["server"], zones)
+
+    def _list(self, gateways: Iterable[str], servers: Iterable[str], zones: dict[str, str]) -> None:
+        def usable(addrs: Iterable[str]) -> set[str]:
+            return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
+
+        self.gateways, self.servers, self.zones = usable(gateways), usable(servers), zones
         for addr in self.servers:
             self.names.prepare(addr)

@@ -10,6 +10,7 @@ from google.protobuf.message import Message
 from ._directory import Directory
 from ._door import SERVICE, Door, NoAnswerError, PostponedError
 from ._errors import DriftproofError, UnavailableError, WrongClusterError
+from ._inquiry import Inquiry
 from ._settings import Access
 from ._tasks import Tasks, log, now
 from ._watch import Watch
@@ -92,7 +93,7 @@ class Doors:
         try:
             async with asyncio.timeout(patience):
                 if self._directory.access.tls:
-                    await self._directory.revoked.ask(set(self._directory.access.addrs), self._note_obstacle)
+                    await self._inquire()
                 pause = 0.2
                 while not self.cluster and not await self._identify():
                     await asyncio.sleep(random.uniform(pause / 2, pause))
@@ -102,6 +103,13 @@ class Doors:
         except TimeoutError:
             raise UnavailableError(f"no door answered within {patience:g} s: {self.watch.obstacle}") from None
         self._tasks.start(self._keep_learning())
+
+    async def _inquire(self) -> None:
+        inquiry = Inquiry(self._directory)
+        await inquiry.run(self._note_obstacle)
+        if self._directory.discover and (bulletin := inquiry.about(self.cluster)):
+            self._directory.learn_from(bulletin)
+        await self.watch.begin(inquiry.unanswered)
 
     def _note_obstacle(self, obstacle: str) -> None:
         self.watch.obstacle = obstacle

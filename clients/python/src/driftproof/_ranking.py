@@ -88,6 +88,17 @@ class Ranking:
             if self._directory.discover and len(listed) > 1 and any(addr in untimed for addr, _ in listed[:2]):
                 await asyncio.gather(*map(self._time, untimed))
 
+    async def first(self) -> str | None:
+        """Return the best door, unless it was not given and takes no connection, as where its address is translated."""
+
+        def is_reached(addr: str) -> bool:
+            return addr in self._directory.access.addrs or self._history[addr].trip > 0
+
+        await self.measure("")
+        if (best := next(iter(self.tiers()), None)) and not is_reached(best):
+            await self._time(best)
+        return next(filter(is_reached, self.tiers()), None)
+
     async def _time(self, addr: str) -> None:
         host, _, port = addr.rpartition(":")
         loop, began = asyncio.get_running_loop(), now()

@@ -5,26 +5,18 @@ import contextlib
 import functools
 import hashlib
 import math
-import random
 import re
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 from ._names import Names
 from ._tasks import Tasks, now
 
-# A new client needs the answers of most addresses, or _MOST_ANSWERS, since some may be revoked nodes.
-# A crowded door ends a handshake within 3 s, so one that is silent for _SILENT_AFTER is dead or paused.
-_MOST_ANSWERS, _ASK_GAP, _SILENT_AFTER = 3, 0.5, 5.0
-# A pause grows with the wait so far, so that the tries of a whole fleet soon cost less than the doors can serve.
-_LEAST_PAUSE, _LONGEST_PAUSE, _LONGEST_PAUSE_IF_ABSENT = 0.1, 60.0, 2.0
-_NEXT_IP_AFTER, _HANDSHAKE_LIMIT = 0.1, 20.0
+# A crowded door ends a handshake within 6 s, so one that is silent for _SILENT_AFTER is dead or paused.
+NEXT_IP_AFTER, _SILENT_AFTER, _HANDSHAKE_LIMIT = 0.1, 8.0, 20.0
 _WIDEST_SURVEY = 64
-_LONGEST_ANSWER = 256 << 10
-# These show that no door of the cluster is at an address.
-_ABSENT = (ConnectionRefusedError, socket.gaierror, ssl.SSLCertVerificationError)
 
 
 def holder_of(certificate: dict[str, Any]) -> str:
@@ -39,7 +31,7 @@ def holder_of(certificate: dict[str, Any]) -> str:
 
 
 @functools.lru_cache(maxsize=2)
-def _context_trusting(ca: bytes | None) -> ssl.SSLContext:
+def context_trusting(ca: bytes | None) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # like gRPC, trust a CA that is no root
     if blocks := re.findall(rb"-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----", ca or b""):
@@ -87,7 +79,7 @@ class Revoked:
     async def _connect(self, addr: str) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
         """Like gRPC, try a name's next address while the last is silent."""
         host, _, port = addr.rpartition(":")
-        host, context = host.strip("[]").rstrip("."), _context_trusting(self._read_ca())
+        host, context = host.strip("[]").rstrip("."), context_trusting(self._read_ca())
         dials = Tasks()
         failure: OSError = socket.gaierror(f"cannot look up {host}")
         made: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
@@ -103,7 +95,7 @@ class Revoked:
 
         try:
             for i, ip in enumerate(await self._names.ips(addr)):
-                dials.start(dial(ip, i * _NEXT_IP_AFTER))
+                dials.start(dial(ip, i * NEXT_IP_AFTER))
             await dials.wait()
             if not made:
                 raise failure
@@ -123,62 +115,6 @@ class Revoked:
                 return holder
         except (OSError, ValueError) as error:
             return error
-
-    async def ask(self, addrs: Collection[str], waiting_for: Callable[[str], None]) -> None:
-        """Ask the addresses, with no key, which nodes are revoked. See journal/asking-before-the-key.md."""
-        if len(addrs) <= 1:
-            return
-        failed: dict[str, Exception] = dict.fromkeys(random.sample(sorted(addrs), len(addrs)), TimeoutError())
-        may_fail = len(addrs) - min(len(addrs) // 2 + 1, _MOST_ANSWERS)
-        began, limit = now(), _SILENT_AFTER
-        while True:
-            await self._ask_each(failed, may_fail, limit)
-            rest_are_absent = all(isinstance(error, _ABSENT) for error in failed.values())
-            if len(failed) <= may_fail or (len(failed) < len(addrs) and rest_are_absent):
-                return
-            each = "; ".join(f"{addr}: {str(error) or 'no answer'}" for addr, error in sorted(failed.items()))
-            waiting_for(f"too few addresses say which certificates are revoked ({each})")
-            longest = min(now() - began, _LONGEST_PAUSE_IF_ABSENT if rest_are_absent else _LONGEST_PAUSE)
-            await asyncio.sleep(_LEAST_PAUSE + random.uniform(0, longest))
-            limit = min(2 * limit, _HANDSHAKE_LIMIT)
-
-    async def _ask_each(self, failed: dict[str, Exception], may_fail: int, limit: float) -> None:
-        """Ask as many at once as must still answer, and one more after each gap in which nothing happens."""
-        unasked, spares = list(failed), 0
-        running: dict[asyncio.Task[Exception | None], str] = {}
-        try:
-            while len(failed) > may_fail and (unasked or running):
-                while unasked and len(running) < len(failed) - may_fail + spares:
-                    addr = unasked.pop()
-                    running[asyncio.create_task(self._fetch(addr, limit))] = addr
-                ended, _ = await asyncio.wait(running, timeout=_ASK_GAP, return_when=asyncio.FIRST_COMPLETED)
-                spares += not ended
-                for task in ended:
-                    if error := task.result():
-                        failed[running.pop(task)] = error
-                    else:
-                        del failed[running.pop(task)]
-        finally:
-            for task in running:
-                task.cancel()
-
-    async def _fetch(self, addr: str, limit: float) -> Exception | None:
-        """It hears any node, or a revoked one could keep the sound ones from being heard by calling them revoked."""
-        try:
-            async with asyncio.timeout(limit), self._connect(addr) as (reader, writer):
-                writer.write(f"GET /revoked HTTP/1.0\r\nHost: {addr}\r\n\r\n".encode())
-                answer = b""
-                while more := await reader.read(_LONGEST_ANSWER - len(answer)):
-                    answer += more
-            if re.match(rb"\S+ 200", answer):
-                self.holders.update(answer.partition(b"\r\n\r\n")[2].decode().split())
-            elif not re.match(
-                rb"\S+ 404", answer
-            ):  # with a 404 its release has no list, and so neither has its cluster
-                return OSError("the door hears no server")
-        except (OSError, ValueError) as error:
-            return error
-        return None
 
 
 class Look:

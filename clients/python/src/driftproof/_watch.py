@@ -77,6 +77,13 @@ class Watch:
         self._ranking.eject(leaving.addr, for_long=bool(self._stuck))  # no probe shows whether it is still stuck
         self.adopt(door)
 
+    async def begin(self, unanswered: list[str]) -> None:
+        """Choose the first door, before any call."""
+        for addr in unanswered:
+            self._ranking.eject(addr)
+        if first := await self._ranking.first():
+            self._door = self.open(first)
+
     async def door(self) -> Door:
         """Return the door to call. If it is dead, that waits for another."""
         while not self._closed and self._health is Health.DEAD:

@@ -49,9 +49,13 @@ public final class Directory {
 
   public void learn(ClusterStatus status) {
     version = Math.max(version, status.getClusterVersion());
-    gateways = usable(status.getGatewaysList());
-    servers = usable(serversIn(status));
-    zones = status.getDoorZonesMap();
+    list(status.getGatewaysList(), serversIn(status), status.getDoorZonesMap());
+  }
+
+  public void list(List<String> doors, List<String> serverDoors, Map<String, String> doorZones) {
+    gateways = usable(doors);
+    servers = usable(serverDoors);
+    zones = doorZones;
   }
 
   private Set<String> usable(List<String> addrs) {

@@ -10,7 +10,7 @@ import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Turns;
 import io.github.driftproof.internal.loop.Waits;
-import io.github.driftproof.internal.net.Asking;
+import io.github.driftproof.internal.net.Inquiry;
 import io.github.driftproof.internal.net.Network;
 import io.github.driftproof.internal.net.NoAnswer;
 import io.github.driftproof.internal.net.Rpc;
@@ -194,7 +194,9 @@ public final class Doors {
                     watch.obstacle)));
     Runnable enter = () -> learn(scope, () -> atDoor(scope, visit -> settle(scope, visit, then)));
     Runnable find = () -> identify(scope, new Pauses(0.2, 2), enter);
-    new Asking(network, scope, obstacle -> watch.obstacle = obstacle, find).start();
+    var inquiry = new Inquiry(network, scope, obstacle -> watch.obstacle = obstacle);
+    inquiry.start(
+        network.access().tls() ? () -> new FirstDoor(watch, scope).choose(inquiry, find) : find);
   }
 
   private void identify(Scope scope, Pauses pauses, Runnable then) {

@@ -42,7 +42,10 @@ public final class Revoked {
 
   /** Returns the name by which the other end is revoked, or "" if it is not a node. */
   static String holderOf(SSLSession session) throws IOException, GeneralSecurityException {
-    var certificate = (X509Certificate) session.getPeerCertificates()[0];
+    return holderOf((X509Certificate) session.getPeerCertificates()[0]);
+  }
+
+  static String holderOf(X509Certificate certificate) throws GeneralSecurityException {
     Collection<List<?>> names = certificate.getSubjectAlternativeNames();
     for (List<?> name : names == null ? List.<List<?>>of() : names) {
       Matcher node = NODE.matcher(String.valueOf(name.get(1)));

@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Trust {
   private final Revoked revoked = new Revoked();
   private byte[] pem;
   private SSLContext context;
+  private X509TrustManager manager;
 
   /** Reads the CAs, and fails if they are unusable. */
   public Trust(Access access) {
@@ -53,6 +55,11 @@ public final class Trust {
 
   public Revoked revoked() {
     return revoked;
+  }
+
+  /** Checks a door's chain as a handshake of TLS 1.3 does, but for the host's name. */
+  synchronized void check(X509Certificate[] chain) throws GeneralSecurityException {
+    manager.checkServerTrusted(chain, "UNKNOWN");
   }
 
   /** Puts TLS on a blocking socket. The handshake happens at its first use. */
@@ -106,7 +113,7 @@ public final class Trust {
       } else if (cas.isEmpty()) {
         throw Errors.invalid("the CA file \"%s\" holds no PEM certificate", file);
       }
-      context = trusting(cas);
+      trust(cas);
       pem = latest;
     } catch (GeneralSecurityException | IOException failure) {
       throw Errors.invalid("the CA file \"%s\" cannot be used: %s", file, failure.getMessage());
@@ -133,16 +140,17 @@ public final class Trust {
         .stream().filter(file -> Files.isReadable(Path.of(file))).findFirst().orElse("");
   }
 
-  private static SSLContext trusting(List<Certificate> cas)
-      throws GeneralSecurityException, IOException {
+  private void trust(List<Certificate> cas) throws GeneralSecurityException, IOException {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
     for (int i = 0; i < cas.size(); i++) {
       store.setCertificateEntry("ca-" + i, cas.get(i));
     }
     SSLContext made = SSLContext.getInstance("TLSv1.3");
-    made.init(null, managersOf(store), null);
-    return made;
+    TrustManager[] managers = managersOf(store);
+    made.init(null, managers, null);
+    context = made;
+    manager = (X509TrustManager) managers[0];
   }
 
   /** Takes null for the JVM's own trust store. */
