@@ -134,6 +134,8 @@ var rules = []struct {
 	{"LateAnswersCreateNoWork", driftprooftest.Options{}, lateAnswersCreateNoWork},
 	{"ReconnectingIsPaced", driftprooftest.Options{}, reconnectingIsPaced},
 	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
+	{"AppendsGoAsFrames", driftprooftest.Options{Servers: 1, Secure: true}, appendsGoAsFrames},
+	{"AProxyForHTTP2IsEnough", driftprooftest.Options{Servers: 1, Secure: true}, aProxyForHTTP2IsEnough},
 	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
 	{"AKeyInAnotherSettingIsRefusedAndNotRepeated", driftprooftest.Options{Servers: 1, Secure: true}, aKeyInAnotherSettingIsRefusedAndNotRepeated},
 	{"SettingsAreTakenAsPeopleSaveThem", driftprooftest.Options{Servers: 1, Secure: true}, settingsAreTakenAsPeopleSaveThem},

@@ -19,6 +19,9 @@ public final class Joined {
   /** Its number as a save, which it gets when it is first sent. */
   long save;
 
+  /** The latest erasure that was known when it was first sent, which it thus cannot undo. */
+  long mark;
+
   boolean sent;
 
   Joined(Outbox outbox, long seq, List<Entry> first) {
@@ -33,6 +36,53 @@ public final class Joined {
 
   public int size() {
     return size;
+  }
+
+  public long seq() {
+    return seq;
+  }
+
+  public long save() {
+    return save;
+  }
+
+  public long mark() {
+    return mark;
+  }
+
+  public ByteString cursor() {
+    return cursor;
+  }
+
+  public List<Entry> entries() {
+    return entries;
+  }
+
+  /** Returns about what a door counts it for: its bytes, a head, and 32 for each event. */
+  public int cost() {
+    final int head = 25;
+    return head + cursor.size() + size + (32 - Outbox.EVENT_COST) * entries.size();
+  }
+
+  public static int costOf(List<Joined> batches) {
+    int cost = 0;
+    for (Joined batch : batches) {
+      cost += batch.cost();
+    }
+    return cost;
+  }
+
+  /** Splits a block's batch into runs of entries for the same shard. */
+  public List<List<Entry>> parts() {
+    List<List<Entry>> parts = new ArrayList<>();
+    int from = 0;
+    for (int to = 1; to <= entries.size(); to++) {
+      if (to == entries.size() || entries.get(to).shard() != entries.get(from).shard()) {
+        parts.add(entries.subList(from, to));
+        from = to;
+      }
+    }
+    return parts;
   }
 
   /** Returns how many of the lease's appends are in this batch or before it. */
@@ -65,15 +115,10 @@ public final class Joined {
       Entry.put(entries, batch::addEvents, batch::addSubjectsBytes);
       return batch.build();
     }
-    int from = 0;
-    for (int to = 1; to <= entries.size(); to++) {
-      int shard = entries.get(from).shard();
-      if (to == entries.size() || entries.get(to).shard() != shard) {
-        Part.Builder part = Part.newBuilder().setPoolIndex(shard);
-        Entry.put(entries.subList(from, to), part::addEvents, part::addSubjectsBytes);
-        batch.addParts(part);
-        from = to;
-      }
+    for (List<Entry> run : parts()) {
+      Part.Builder part = Part.newBuilder().setPoolIndex(run.get(0).shard());
+      Entry.put(run, part::addEvents, part::addSubjectsBytes);
+      batch.addParts(part);
     }
     return batch.build();
   }

@@ -16,7 +16,7 @@ public final class Outbox {
    * What an event counts for besides its bytes. With it, a joined batch is within both limits on an
    * append.
    */
-  private static final int EVENT_COST = 16;
+  static final int EVENT_COST = 16;
 
   private static final int MAX_CURSOR_BYTES = 128;
   private static final int JOINED_BYTES = 256 << 10;
@@ -143,10 +143,11 @@ public final class Outbox {
   }
 
   /** Returns the next batch to send, which is then bound to its numbers. */
-  public Joined take() {
+  public Joined take(long mark) {
     Joined batch = waiting.remove();
-    if (!batch.sent && batch.end() == batch.seq) {
-      batch.save = ++saves;
+    if (!batch.sent) {
+      batch.mark = mark;
+      batch.save = batch.end() == batch.seq ? ++saves : 0;
     }
     batch.sent = true;
     flying.add(batch);

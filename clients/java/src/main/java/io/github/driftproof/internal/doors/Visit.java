@@ -165,7 +165,7 @@ public final class Visit {
       return;
     }
     // The probe must not wait behind events.
-    door.separateAfter(0);
+    door.separate();
     double began = Loop.now();
     Scope probing = scope.child();
     listen(probing);
@@ -264,9 +264,8 @@ public final class Visit {
 
   /** The door behind the connection for events may be cut off, and then says it has no leader. */
   private void probeUntilLed(Scope checking, String kind) {
-    door.probe(
+    door.probeBulk(
         checking,
-        true,
         found -> {
           if (found == Health.LEADERLESS) {
             checking.after(Patience.LEAST, () -> probeUntilLed(checking, kind));

@@ -60,7 +60,7 @@ final class Watch {
     Visit old = visit;
     visit = new Visit(this, door);
     standby.forget(door);
-    door.separateAfter(Pauses.between(0, Math.min(LEISURE, lease / 3)));
+    door.settleAfter(Pauses.between(0, Math.min(LEISURE, lease / 3)));
     if (old != null) {
       Loop.LOG.log(
           Level.DEBUG, () -> "moved from the door " + old.door().addr() + " to " + door.addr());

@@ -7,18 +7,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
-import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2GoAwayFrame;
-import io.netty.handler.codec.http2.Http2MultiplexHandler;
-import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2SettingsFrame;
-import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.GeneralSecurityException;
@@ -30,72 +22,73 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /**
- * One HTTP/2 connection to a door. Calls have no timeout, so it ends itself if it brings no byte
- * for 10 s. A slow one is kept. Only the loop's thread uses it, and without the lock.
+ * One connection to a door, whatever is spoken on it. Calls have no timeout, so it ends itself if
+ * it brings no byte for 10 s. A slow one is kept. Only the loop's thread uses it, and without the
+ * lock.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
-  /** HTTP/2's default of 64 KiB would make a page of events cost 16 round trips. */
-  private static final int RECEIVE_WINDOW = 8 << 20;
+abstract class Connection extends ChannelInboundHandlerAdapter {
+  static final int HANDSHAKE_SECONDS = 20;
+
+  /** This is the name of its own handler in the channel's pipeline, which is the last. */
+  static final String HANDLER = "connection";
 
   private static final int QUIET_SECONDS = 5;
-  private static final int HANDSHAKE_SECONDS = 20;
 
   /** How long an address has to itself before the name's next one is dialled beside it. */
   private static final int HEAD_START_MS = 100;
 
-  private static final double SPARE_GAP_GROWTH = 1.5;
-  private static final String OUTRUN = "another connection was quicker";
+  final Loop loop;
 
-  private final Loop loop;
+  private final Trust trust;
   private final String addr;
-  private final double dialledAt = Loop.now();
-  private final List<Exchange> waiting = new ArrayList<>();
+  private final String[] protocols;
   private final List<Channel> dials = new ArrayList<>();
   private Future<?> handshakeLimit;
   private Channel channel;
-  private boolean ready;
+  private boolean speaking;
   private boolean greeted;
-  private boolean goingAway;
   private boolean pinged;
-  private int streams;
   private String failure;
-  private volatile String reached;
-  private Connection spare;
-  private Runnable onGreeting = this::dropSpare;
+  private String holder = "";
 
-  private final Revoked revoked;
-  private volatile String holder = "";
-
-  private Connection(Loop loop, Revoked revoked, String addr) {
-    this.revoked = revoked;
-    this.loop = loop;
+  /** Takes the protocols that TLS is to offer. */
+  Connection(Network network, String addr, String... protocols) {
     this.addr = addr;
+    this.protocols = protocols;
+    loop = network.loop();
+    trust = network.trust();
   }
 
-  static Connection dial(Network network, String addr, CompletableFuture<List<InetAddress>> found) {
-    Loop loop = network.loop();
-    var connection = new Connection(loop, network.trust().revoked(), addr);
-    connection.handshakeLimit =
-        loop.schedule(HANDSHAKE_SECONDS, () -> connection.close("the handshake timed out"));
+  /**
+   * Begins once the other end is known to be no revoked node. The protocol is the one that it has
+   * chosen, which may be empty, or null without TLS.
+   */
+  abstract void speak(String protocol);
+
+  /** Asks a quiet door for a sign of life if anything is under way, and says whether it has. */
+  abstract boolean ping();
+
+  /** Fails whatever is under way. */
+  abstract void closed(String why);
+
+  final void dial(CompletableFuture<List<InetAddress>> found) {
+    handshakeLimit = loop.schedule(HANDSHAKE_SECONDS, () -> close("the handshake timed out"));
     found
         .thenAcceptAsync(
             ips -> {
-              SSLEngine engine = network.trust().engineFor(addr);
-              loop.io(() -> connection.connect(ips.iterator(), engine));
+              SSLEngine engine = trust.engineFor(addr, protocols);
+              loop.io(() -> connect(ips.iterator(), engine));
             },
             loop::help)
         .exceptionally(
             cause -> {
-              loop.io(() -> connection.close(describe(cause)));
+              loop.io(() -> close(describe(cause)));
               return null;
             });
-    return connection;
   }
 
   static String describe(Throwable failure) {
@@ -115,49 +108,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
         + Objects.requireNonNullElse(cause.getMessage(), "the connection was closed");
   }
 
-  /**
-   * Says whether a new call should dial again. After a failed handshake, dialling is left to the
-   * client's backoff.
-   */
-  boolean isSpent() {
-    return goingAway
-        || (failure != null && (greeted || Loop.now() - dialledAt >= HANDSHAKE_SECONDS));
+  final Channel channel() {
+    return channel;
   }
 
-  /** Says which door has answered on it, or returns null if none has. Any thread may call this. */
-  String reached() {
-    return reached;
+  /** Returns why it was closed, or null. */
+  final String failure() {
+    return failure;
   }
 
-  /**
-   * Dials one spare after another while the handshake lasts, since a load balancer may have given
-   * this connection to a hung door. If a spare is quicker, it takes this one's place, and the calls
-   * on this one fail.
-   */
-  void race(double gap, Supplier<Connection> dialSpare, Consumer<Connection> replace) {
-    Runnable next =
-        () -> {
-          if (greeted || failure != null) {
-            return;
-          }
-          dropSpare();
-          spare = dialSpare.get();
-          spare.onGreeting =
-              () -> {
-                replace.accept(spare);
-                spare = null;
-                close(OUTRUN);
-              };
-          race(gap * SPARE_GAP_GROWTH, dialSpare, replace);
-        };
-    loop.schedule(gap, next);
+  final boolean isSpeaking() {
+    return speaking;
   }
 
-  private void dropSpare() {
-    if (spare != null) {
-      spare.close(OUTRUN);
-      spare = null;
+  final boolean isGreeted() {
+    return greeted;
+  }
+
+  /** Notes that the door has answered the handshake. */
+  final void greeted() {
+    greeted = true;
+    handshakeLimit.cancel(false);
+  }
+
+  /** Says whether anything may be sent. It closes the connection to a node that is now revoked. */
+  final boolean isUsable() {
+    if (trust.revoked().has(holder)) {
+      close(Revoked.OBSTACLE);
     }
+    return failure == null;
   }
 
   private void connect(Iterator<InetAddress> ips, SSLEngine engine) {
@@ -197,9 +176,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       close("the door closed the connection");
       return;
     }
-    channel.pipeline().addLast("connection", this);
+    channel.pipeline().addLast(HANDLER, this);
     if (engine == null) {
-      speak();
+      speaking = true;
+      speak(null);
       return;
     }
     var tls = new SslHandler(engine);
@@ -219,81 +199,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
             close(describe(unreadable));
             return;
           }
-          if (revoked.has(holder)) {
-            close(Revoked.OBSTACLE);
-          } else {
-            speak();
+          if (isUsable()) {
+            speaking = true;
+            speak(Objects.requireNonNullElse(engine.getApplicationProtocol(), ""));
           }
         });
-    channel.pipeline().addBefore("connection", "tls", tls);
+    channel.pipeline().addBefore(HANDLER, "tls", tls);
   }
 
-  private void speak() {
-    Http2Settings settings =
-        Http2Settings.defaultSettings()
-            .pushEnabled(false)
-            .initialWindowSize(RECEIVE_WINDOW)
-            .maxHeaderListSize(64 << 10);
-    channel
-        .pipeline()
-        .addBefore(
-            "connection",
-            "frames",
-            Http2FrameCodecBuilder.forClient()
-                .initialSettings(settings)
-                .gracefulShutdownTimeoutMillis(0)
-                .build())
-        .addBefore(
-            "connection", "streams", new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
-    ready = true;
-    List.copyOf(waiting).forEach(this::open);
-    waiting.clear();
-    channel.flush();
-  }
-
-  void open(Exchange exchange) {
-    if (revoked.has(holder)) {
-      close(Revoked.OBSTACLE);
-    }
-    if (failure != null) {
-      exchange.end(failure);
-    } else if (!ready) {
-      waiting.add(exchange);
-    } else if (!exchange.isOver()) {
-      var opening = new Http2StreamChannelBootstrap(channel).handler(exchange).open();
-      loop.when(
-          opening,
-          () -> {
-            if (opening.isSuccess()) {
-              carry(exchange, opening.getNow());
-            } else {
-              exchange.end(describe(opening.cause()));
-            }
-          });
-    }
-  }
-
-  private void carry(Exchange exchange, Channel stream) {
-    streams++;
-    loop.when(
-        stream.closeFuture(),
-        () -> {
-          if (!channel.isActive()) {
-            loop.io(() -> exchange.end(whyClosed()));
-          }
-          streams--;
-          closeIfDrained();
-        });
-    exchange.begin(stream, door -> reached = door);
-  }
-
-  private void closeIfDrained() {
-    if (goingAway && streams == 0) {
-      loop.io(() -> close("the door closed the connection"));
-    }
-  }
-
-  private String whyClosed() {
+  final String whyClosed() {
     if (failure != null) {
       return failure;
     }
@@ -302,14 +216,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         : "the door closed the connection at once: if it uses TLS, set DRIFTPROOF_CA";
   }
 
-  void close(String why) {
+  final void close(String why) {
     if (failure == null) {
       failure = why;
-      dropSpare();
       List.copyOf(dials).forEach(Channel::close);
       handshakeLimit.cancel(false);
-      waiting.forEach(exchange -> exchange.end(why));
-      waiting.clear();
+      closed(why);
       if (channel != null && channel.pipeline().firstContext() != null) {
         // This passes by the handlers, whose goodbyes would wait behind what a dead door has not
         // taken.
@@ -319,29 +231,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object frame) {
-    if (frame instanceof Http2SettingsFrame) {
-      if (!greeted && failure == null) {
-        onGreeting.run();
-      }
-      greeted = true;
-      handshakeLimit.cancel(false);
-    } else if (frame instanceof Http2GoAwayFrame) {
-      goingAway = true;
-      closeIfDrained();
-    }
-    ReferenceCountUtil.release(frame);
-  }
-
-  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent quiet && greeted) {
-      boolean unanswered = pinged && !quiet.isFirst();
-      pinged = streams > 0;
-      if (unanswered) {
+      if (pinged && !quiet.isFirst()) {
         close("the connection fell silent");
-      } else if (pinged) {
-        channel.writeAndFlush(new DefaultHttp2PingFrame(0));
+      } else {
+        pinged = ping();
       }
     }
   }
@@ -357,7 +252,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (cause instanceof Error lost) {
         throw lost;
       }
-      close(ready && !greeted ? whyClosed() : describe(cause));
+      close(speaking && !greeted ? whyClosed() : describe(cause));
     } catch (Error lost) {
       loop.breaker().trip(lost);
     }

@@ -18,15 +18,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Calls one door. It has two connections, so that renewals never wait behind events, and makes each
- * at its first call. A call fails with the service's refusal or a {@link NoAnswer}, and cancelling
- * its scope withdraws it.
+ * Calls one door. It has two connections for gRPC, so that renewals never wait behind events, and
+ * one for appends. It makes each when that is first needed. A call fails with the service's refusal
+ * or a {@link NoAnswer}, and cancelling its scope withdraws it.
  */
 public final class Door {
   /** What a probe has found. */
@@ -42,6 +44,9 @@ public final class Door {
   private static final double LEAST_SPARE_GAP = 1;
   private static final double MOST_SPARE_GAP = 4;
 
+  /** A standby's appends get this long to leave its connection, which then needs no second. */
+  private static final double LEAVING_APPENDS = 0.5;
+
   /** No message has this field. Its size fills at least one packet, even where frames are jumbo. */
   private static final MessageLite WIDE_PROBE =
       UnknownFieldSet.newBuilder()
@@ -53,13 +58,14 @@ public final class Door {
   private final Loop loop;
   private final Directory directory;
   private final String addr;
+  private final AppendRoute appends;
   private final Signal leaving = new Signal();
 
   /** The calls under way, and whether each may finish after the door is left. */
   private final Map<Exchange, Boolean> calls = new HashMap<>();
 
   /** These are keyed by whether they carry events. Only the loop's thread changes them. */
-  private final Map<Boolean, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<Boolean, GrpcConnection> connections = new ConcurrentHashMap<>();
 
   private final double openedAt = Loop.now();
 
@@ -67,6 +73,8 @@ public final class Door {
   private double spareGap;
 
   private double sharedUntil;
+  private boolean shared;
+  private int bulkCalls;
   private boolean left;
   private long answers;
   private double leaveWithin;
@@ -81,6 +89,8 @@ public final class Door {
     loop = network.loop();
     directory = network.directory();
     sharedUntil = standby ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    shared = standby;
+    appends = new AppendRoute(this, network, finder, sharedUntil);
   }
 
   public String addr() {
@@ -105,8 +115,9 @@ public final class Door {
 
   /** Says whether a load balancer has given its connections to different doors. */
   public boolean isSplit() {
-    return connections.values().stream()
-            .map(Connection::reached)
+    return Stream.concat(
+                connections.values().stream().map(GrpcConnection::reached),
+                Stream.of(appends.reached()))
             .filter(Objects::nonNull)
             .distinct()
             .count()
@@ -129,9 +140,21 @@ public final class Door {
     return leaving;
   }
 
-  /** Sets when a standby stops carrying all calls on its one connection. */
-  public void separateAfter(double seconds) {
-    sharedUntil = Math.min(sharedUntil, Loop.now() + seconds);
+  /** Sets when a standby, which carries all on its one connection, makes its other handshakes. */
+  public void settleAfter(double seconds) {
+    appends.dialBy(Loop.now() + seconds);
+    sharedUntil = Math.min(sharedUntil, Loop.now() + seconds + LEAVING_APPENDS);
+  }
+
+  /** Keeps the next calls from waiting behind events. */
+  public void separate() {
+    sharedUntil = Double.NEGATIVE_INFINITY;
+  }
+
+  /** Opens a stream for appends. It waits for a handshake only if it has no connection to use. */
+  public void openAppends(
+      Scope scope, AppendStream.Listener listener, Consumer<AppendStream> opened) {
+    appends.open(scope, Loop.now() < sharedUntil ? 0 : spareGap(), listener, opened);
   }
 
   /**
@@ -162,8 +185,24 @@ public final class Door {
     probe(scope, false, then);
   }
 
-  /** Does the same on either connection. */
-  public void probe(Scope scope, boolean bulk, Consumer<Health> then) {
+  /** Does the same on the connections for events. */
+  public void probeBulk(Scope scope, Consumer<Health> then) {
+    if (appends.reached() == null) {
+      probe(scope, true, then);
+      return;
+    }
+    appends.probe(
+        scope,
+        health -> {
+          if (health == Health.WELL && bulkCalls > 0) {
+            probe(scope, true, then);
+          } else {
+            then.accept(health);
+          }
+        });
+  }
+
+  private void probe(Scope scope, boolean bulk, Consumer<Health> then) {
     Consumer<byte[]> answered =
         reply ->
             then.accept(
@@ -199,6 +238,7 @@ public final class Door {
     if (!left) {
       left = true;
       leaving.fire();
+      appends.close(LEFT);
       calls.forEach(
           (exchange, outlasts) -> {
             if (!outlasts) {
@@ -215,13 +255,34 @@ public final class Door {
     }
   }
 
-  private Connection connection(boolean bulk, double gap) {
-    Connection connection = connections.get(bulk);
+  /**
+   * Says whether a call takes the connection for events, as all do while a standby has only that.
+   */
+  private boolean laneFor(boolean bulk) {
+    if (shared && Loop.now() >= sharedUntil) {
+      shared = false;
+      if (bulkCalls == 0) {
+        // No event is left on it, so renewals can keep it.
+        loop.io(
+            () ->
+                Optional.ofNullable(connections.remove(true))
+                    .ifPresent(own -> connections.put(false, own)));
+      }
+    }
+    return bulk || shared;
+  }
+
+  private GrpcConnection connection(boolean bulk, double gap) {
+    GrpcConnection connection = connections.get(bulk);
     if (connection == null || connection.isSpent()) {
       connection = dial();
       connections.put(bulk, connection);
       if (gap > 0) {
-        connection.race(gap, this::dial, spare -> connections.put(bulk, spare));
+        GrpcConnection slow = connection;
+        connection.race(
+            gap,
+            this::dial,
+            spare -> connections.replaceAll((lane, each) -> each == slow ? spare : each));
       }
     }
     return connection;
@@ -232,8 +293,18 @@ public final class Door {
     return answers > 0 && directory.namesANode(addr) ? MOST_SPARE_GAP : spareGap;
   }
 
-  private Connection dial() {
-    return Connection.dial(network, addr, finder.get());
+  private GrpcConnection dial() {
+    var connection = new GrpcConnection(network, addr);
+    connection.dial(finder.get());
+    return connection;
+  }
+
+  /** Notes a sign that the door works. */
+  void noteReply() {
+    if (answers++ == 0) {
+      // Where the first handshake was slow, the next may be too.
+      spareGap = Math.min(LEAST_SPARE_GAP + 2 * (Loop.now() - openedAt), MOST_SPARE_GAP);
+    }
   }
 
   private Http2Headers headersFor(String path) {
@@ -315,7 +386,8 @@ public final class Door {
               headersFor(path),
               message -> loop.post(() -> scope.run(() -> replied(message))),
               (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));
-      boolean lane = bulk || Loop.now() < sharedUntil;
+      boolean lane = laneFor(bulk);
+      bulkCalls += bulk ? 1 : 0;
       double gap = lane ? spareGap() : 0;
       loop.io(left ? () -> exchange.end(LEFT) : () -> connection(lane, gap).open(exchange));
       calls.put(exchange, outlasts);
@@ -323,6 +395,7 @@ public final class Door {
           () -> {
             loop.io(() -> exchange.end("the call was withdrawn"));
             calls.remove(exchange);
+            bulkCalls -= bulk ? 1 : 0;
             closeIfDone();
           });
     }
@@ -337,10 +410,7 @@ public final class Door {
     }
 
     private void replied(byte[] message) {
-      if (answers++ == 0) {
-        // Where the first handshake was slow, the next may be too.
-        spareGap = Math.min(LEAST_SPARE_GAP + 2 * (Loop.now() - openedAt), MOST_SPARE_GAP);
-      }
+      noteReply();
       if (streams) {
         answered.accept(message);
       } else {

@@ -27,7 +27,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final Consumer<byte[]> replied;
   private final BiConsumer<Map<String, String>, String> ended;
   private final Map<String, String> headers = new HashMap<>();
-  private final Frames frames = new Frames();
+  private final GrpcMessages frames = new GrpcMessages();
   private final List<Runnable> early = new ArrayList<>();
   private Channel stream;
   private boolean over;
@@ -74,7 +74,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       early.add(() -> send(message, last));
     } else {
       try {
-        write(new DefaultHttp2DataFrame(Frames.write(stream, message.get()), last));
+        write(new DefaultHttp2DataFrame(GrpcMessages.write(stream, message.get()), last));
         stream.flush();
       } catch (RuntimeException | Error failure) {
         // Replies are matched by their order, so no request may follow one that was dropped.

@@ -72,7 +72,7 @@ public final class Trust {
   }
 
   /** Returns an engine that checks the door's name, or null if TLS is off. This may block. */
-  synchronized SSLEngine engineFor(String addr) {
+  synchronized SSLEngine engineFor(String addr, String... protocols) {
     if (context == null) {
       return null;
     }
@@ -85,7 +85,7 @@ public final class Trust {
     }
     SSLEngine engine = context.createSSLEngine(nameOf(addr), Access.portOf(addr));
     engine.setUseClientMode(true);
-    engine.setSSLParameters(checking(engine.getSSLParameters(), "h2"));
+    engine.setSSLParameters(checking(engine.getSSLParameters(), protocols));
     return engine;
   }
 
@@ -93,9 +93,9 @@ public final class Trust {
     return Access.hostOf(addr).replaceFirst("\\.$", "");
   }
 
-  private static SSLParameters checking(SSLParameters parameters, String protocol) {
+  private static SSLParameters checking(SSLParameters parameters, String... protocols) {
     parameters.setProtocols(new String[] {"TLSv1.3"});
-    parameters.setApplicationProtocols(new String[] {protocol});
+    parameters.setApplicationProtocols(protocols);
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     return parameters;
   }

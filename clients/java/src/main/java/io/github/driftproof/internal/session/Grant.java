@@ -295,6 +295,17 @@ public final class Grant implements Recalls.Recalled {
     room.signalAll();
   }
 
+  /** Moves to the set that now has its slot. Its old one may have stopped, and never answer. */
+  void follow(ByteString slotSets) {
+    int slot = change.getSlot();
+    Pipeline to =
+        session.pipelineFor(slot < slotSets.size() ? Byte.toUnsignedInt(slotSets.byteAt(slot)) : 0);
+    if (to != pipeline) {
+      pipeline.abandon(outbox);
+      move(to);
+    }
+  }
+
   void drain() {
     draining.begin();
     session.renewed.signalAll();

@@ -1,5 +1,6 @@
 package io.github.driftproof.internal.session;
 
+import com.google.protobuf.ByteString;
 import io.github.driftproof.DriftproofException;
 import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
@@ -28,6 +29,7 @@ final class Holdings {
   private final Recalls recalls;
   private final Map<LeaseRef, Grant> grants = new LinkedHashMap<>();
   private long version;
+  private ByteString slotSets = ByteString.EMPTY;
 
   Holdings(Session session, Consumer<Grant> dealt) {
     this.session = session;
@@ -45,6 +47,14 @@ final class Holdings {
 
   Grant of(Outbox outbox) {
     return grants.get(outbox.lease());
+  }
+
+  /** Takes the storage set of each slot, as a door has told them. */
+  void place(ByteString latest) {
+    if (!latest.equals(slotSets)) {
+      slotSets = latest;
+      all().forEach(grant -> grant.follow(latest));
+    }
   }
 
   /** Decides for one renewal. */

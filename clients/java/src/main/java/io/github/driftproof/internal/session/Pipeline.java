@@ -60,7 +60,7 @@ final class Pipeline {
 
   private boolean storedSinceLook;
 
-  /** The latest batch that was answered must be sent again. */
+  /** The latest batch that was answered must be sent again, or the door sits on the next. */
   private boolean refused;
 
   Pipeline(Session session, int set) {
@@ -155,18 +155,30 @@ final class Pipeline {
     return !ready.isEmpty();
   }
 
-  /** Takes the batches of the next request. */
-  List<Copy> take() {
+  /** Notes that the door has its appends, so that their wait is not for a slow link. */
+  void held() {
+    refused = true;
+  }
+
+  /** Gives up the answers that it waits for, if any is for this lease. */
+  void abandon(Outbox outbox) {
+    if (outbox.isFlying()) {
+      sender.abandon();
+    }
+  }
+
+  /** Takes the batches of the next request, until they have that cost. */
+  List<Copy> take(long room, long mark) {
     List<Copy> copies = new ArrayList<>();
     int size = 0;
-    while (hasReady() && size < REQUEST_BYTES && copies.size() < REQUEST_BATCHES) {
+    while (hasReady() && size < Math.min(room, REQUEST_BYTES) && copies.size() < REQUEST_BATCHES) {
       Outbox outbox = ready.iterator().next();
       ready.remove(outbox);
       if (outbox.isSendable()) {
         boolean oldest = !outbox.isFlying();
-        Joined batch = outbox.take();
+        Joined batch = outbox.take(mark);
         copies.add(new Copy(batch, oldest));
-        size += batch.size();
+        size += batch.cost();
       }
       if (outbox.isSendable()) {
         ready.add(outbox);

@@ -1,18 +1,20 @@
 package io.github.driftproof.internal.session;
 
 import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.core.Joined;
 import io.github.driftproof.internal.core.PathCheck;
 import io.github.driftproof.internal.core.Pauses;
 import io.github.driftproof.internal.doors.Visit;
+import io.github.driftproof.internal.frames.Credit;
+import io.github.driftproof.internal.frames.Flow;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
-import io.github.driftproof.internal.net.Door;
+import io.github.driftproof.internal.net.AppendStream;
 import io.github.driftproof.internal.net.NoAnswer;
-import io.github.driftproof.internal.net.Rpc;
-import io.github.driftproof.v1.AppendManyRequest;
 import io.github.driftproof.v1.AppendManyResponse;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -20,10 +22,10 @@ import java.util.List;
  * Keeps a stream to the door while a pipeline has appends, and begins again whenever that breaks or
  * stalls.
  */
-final class Sender {
-  private static final int REQUESTS_IN_FLIGHT = 4;
+final class Sender implements AppendStream.Listener {
+  private record Flight(List<Pipeline.Copy> copies, int cost) {}
 
-  /** The door would end the stream after a minute. */
+  /** The door would end a stream of gRPC after a minute. */
   private static final double IDLE = 20;
 
   private final Session session;
@@ -31,15 +33,17 @@ final class Sender {
   private final String kind;
   private final PathCheck path;
   private final Pauses pauses = new Pauses();
-  private final Deque<List<Pipeline.Copy>> flights = new ArrayDeque<>();
+  private final Deque<Flight> flights = new ArrayDeque<>();
 
   /** This lasts from the wait for a door until the end of the pause after its stream. */
   private Scope attempt;
 
   private Visit visit;
-  private Door.Call stream;
+  private AppendStream stream;
+  private Flow flow = new Flow();
   private Runnable arrived;
   private boolean woken;
+  private boolean resting;
   private boolean stalled;
   private long requests;
   private double waitingSince;
@@ -52,13 +56,24 @@ final class Sender {
   }
 
   void wake() {
-    if (!woken && flights.size() < REQUESTS_IN_FLIGHT) {
+    if (!woken && !awaitsAnswer()) {
       woken = true;
       session.scope.soon(
           () -> {
             woken = false;
             send();
           });
+    }
+  }
+
+  private boolean awaitsAnswer() {
+    return stream != null && (flow.awaitsAnswer() || flights.size() >= stream.mostRequests());
+  }
+
+  /** Sends again all that is unanswered. */
+  void abandon() {
+    if (stream != null) {
+      beginAgain(0);
     }
   }
 
@@ -81,26 +96,54 @@ final class Sender {
       attempt = session.scope.child();
       session.doors.atDoor(attempt, this::connect);
     }
-    while (stream != null
-        && !stalled
-        && flights.size() < REQUESTS_IN_FLIGHT
+    if (stream != null) {
+      stream.slotSets().ifPresent(session.holdings::place);
+    }
+    if (stream == null || stalled) {
+      return;
+    }
+    if (!stream.isOutdated()) {
+      sendWhatIsAllowed();
+    } else if (flights.isEmpty()) {
+      beginAgain(0);
+    }
+  }
+
+  private void sendWhatIsAllowed() {
+    double now = Loop.now();
+    long room = flow.room(stream.firstCredit(), now);
+    while (room > 0
+        && flights.size() < stream.mostRequests()
         && pipeline.hasReady()
         && session.term.isHeld()) {
-      List<Pipeline.Copy> copies = pipeline.take();
+      List<Pipeline.Copy> copies = pipeline.take(room, flow.mark());
       if (!copies.isEmpty()) {
-        if (flights.isEmpty()) {
-          expectReply();
-        }
-        flights.add(copies);
-        requests++;
-        var request = AppendManyRequest.newBuilder().setSession(session.id);
-        stream.send(
-            () -> {
-              copies.forEach(copy -> request.addBatches(copy.batch().toMessage()));
-              return request.build();
-            });
+        room -= sendRequest(copies);
       }
     }
+    if (!resting && flights.isEmpty() && pipeline.hasReady() && flow.rest(now) > 0) {
+      resting = true;
+      session.scope.after(
+          flow.rest(now),
+          () -> {
+            resting = false;
+            send();
+          });
+    }
+  }
+
+  private int sendRequest(List<Pipeline.Copy> copies) {
+    if (flights.isEmpty()) {
+      expectReply();
+    }
+    List<Joined> batches = new ArrayList<>(copies.size());
+    copies.forEach(copy -> batches.add(copy.batch()));
+    int cost = Joined.costOf(batches);
+    flights.add(new Flight(copies, cost));
+    flow.sent(cost);
+    requests++;
+    stream.send(session.id, batches);
+    return cost;
   }
 
   private void connect(Visit at) {
@@ -124,9 +167,20 @@ final class Sender {
   }
 
   private void open() {
-    stream = visit.door().stream(attempt, Rpc.APPEND_STREAM, this::replied, this::broken);
-    closeWhenIdle();
-    send();
+    // A handshake that is late may mean that the door has failed.
+    Scope opening = attempt.child();
+    visit.expect(opening, 0);
+    visit
+        .door()
+        .openAppends(
+            attempt,
+            this,
+            opened -> {
+              opening.cancel();
+              stream = opened;
+              closeWhenIdle();
+              send();
+            });
   }
 
   private void closeWhenIdle() {
@@ -149,16 +203,18 @@ final class Sender {
     arrived = visit.expect(attempt, 0);
   }
 
-  private void replied(byte[] bytes) {
-    AppendManyResponse reply = Rpc.APPEND_STREAM.parse(bytes);
+  @Override
+  public void replied(AppendManyResponse reply, Credit credit) {
     if (flights.isEmpty()
-        || reply.getStored() + reply.getFailuresCount() != flights.element().size()) {
+        || reply.getStored() + reply.getFailuresCount() != flights.element().copies.size()) {
       fail();
       return;
     }
     arrived.run();
     path.worked();
-    stalled |= pipeline.answer(flights.remove(), reply);
+    Flight flight = flights.remove();
+    flow.answered(flight.cost, credit, Loop.now());
+    stalled |= pipeline.answer(flight.copies, reply);
     pipeline.resume();
     if (!stalled) {
       pauses.reset();
@@ -171,7 +227,20 @@ final class Sender {
     }
   }
 
-  private void broken(RuntimeException failure) {
+  @Override
+  public void held() {
+    if (!flights.isEmpty()) {
+      pipeline.held();
+    }
+  }
+
+  @Override
+  public void changed() {
+    send();
+  }
+
+  @Override
+  public void broken(RuntimeException failure) {
     if (!(failure instanceof NoAnswer)) {
       throw failure;
     }
@@ -187,12 +256,16 @@ final class Sender {
     if (!stalled) {
       path.failed(waitingSince, Loop.now());
     }
-    beginAgain(pauses.next());
+    beginAgain(stalled && flow.afterRefusal() > 0 ? flow.afterRefusal() : pauses.next());
   }
 
   private void beginAgain(double pause) {
     attempt.cancel();
     stream = null;
+    if (!stalled || !flights.isEmpty()) {
+      // The next stream may lead to another door.
+      flow = new Flow();
+    }
     stalled = false;
     flights.clear();
     pipeline.rewind();

@@ -35,20 +35,20 @@ class OutboxTest {
     Outbox outbox = outbox(false);
     add(outbox, "a", entry(0, ""));
     add(outbox, "b", entry(0, "parcel"));
-    Batch first = outbox.take().toMessage();
+    Batch first = outbox.take(0).toMessage();
     assertEquals(List.of("", "parcel"), first.getSubjectsList());
     assertEquals("b", first.getCursor().toStringUtf8());
     outbox.rewind();
     add(outbox, "c", entry(0, ""));
-    assertEquals(first, outbox.take().toMessage());
-    assertEquals(12, outbox.take().toMessage().getSeq());
+    assertEquals(first, outbox.take(0).toMessage());
+    assertEquals(12, outbox.take(0).toMessage().getSeq());
   }
 
   @Test
   void aBlocksBatchesAreSavesWhosePartsKeepTheirOrder() {
     Outbox outbox = outbox(true);
     add(outbox, "a", entry(4, ""), entry(4, ""), entry(5, "parcel"), entry(4, ""));
-    Batch batch = outbox.take().toMessage();
+    Batch batch = outbox.take(0).toMessage();
     assertEquals(
         List.of("4 2 []", "5 1 [parcel]", "4 1 []"),
         batch.getPartsList().stream()
@@ -61,7 +61,7 @@ class OutboxTest {
                         + part.getSubjectsList())
             .toList());
     add(outbox, "b");
-    assertEquals(2, outbox.take().toMessage().getSave());
+    assertEquals(2, outbox.take(0).toMessage().getSave());
     outbox.settle(Settlement.newBuilder().setEnded(true).setEnd(10).setSaves(1).build());
     assertEquals(1, outbox.confirmed());
     assertFalse(outbox.isPending() || outbox.isInDoubt(2));
@@ -71,7 +71,7 @@ class OutboxTest {
   void onlyWhatWasSentIsInDoubt() {
     Outbox outbox = outbox(false);
     add(outbox, "", entry(0, ""));
-    outbox.take();
+    outbox.take(0);
     add(outbox, "", entry(0, ""));
     outbox.giveUp();
     assertTrue(outbox.isInDoubt(1));
@@ -94,7 +94,7 @@ class OutboxTest {
         } else if (choice < 3 || !outbox.isSendable()) {
           add(outbox, "", entry(0, "parcel-" + step));
         } else {
-          Joined joined = outbox.take();
+          Joined joined = outbox.take(0);
           Batch batch = joined.toMessage();
           if (choice > 4 && batch.getSeq() <= end) {
             assertEquals(

@@ -17,12 +17,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class FramesTest {
+class GrpcMessagesTest {
   @Test
   void messagesAreWholeWhereverTheBytesAreSplit() throws IOException {
     byte[] bytes = {0, 0, 0, 0, 2, 'a', 'b', 0, 0, 0, 0, 1, 'c', 0, 0, 0, 0, 0};
     for (int at = 0; at <= bytes.length; at++) {
-      var frames = new Frames();
+      var frames = new GrpcMessages();
       List<String> messages = new ArrayList<>();
       Consumer<byte[]> take = message -> messages.add(new String(message, UTF_8));
       frames.read(Unpooled.wrappedBuffer(bytes, 0, at), take);
@@ -53,6 +53,6 @@ class FramesTest {
   void aWebPageIsNoMessage() {
     assertThrows(
         IOException.class,
-        () -> new Frames().read(Unpooled.copiedBuffer("<html>", UTF_8), message -> {}));
+        () -> new GrpcMessages().read(Unpooled.copiedBuffer("<html>", UTF_8), message -> {}));
   }
 }

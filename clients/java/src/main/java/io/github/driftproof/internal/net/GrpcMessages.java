@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /** Puts gRPC's prefix before messages, and splits a stream of bytes at those prefixes. */
-final class Frames {
+final class GrpcMessages {
   private static final int PREFIX_BYTES = 5;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
 

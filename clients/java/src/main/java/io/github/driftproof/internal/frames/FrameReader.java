@@ -1,0 +1,116 @@
+package io.github.driftproof.internal.frames;
+
+import io.github.driftproof.v1.Error;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Reads a door's frames, wherever their bytes are split. It passes over types that it does not
+ * know. Bytes that cannot be parsed give an {@code IOException}, after which it is of no more use.
+ */
+public final class FrameReader {
+  /** Takes what a door says. */
+  public interface Listener {
+    void welcomed(Welcome welcome);
+
+    /** The door then closes the connection. */
+    void refused(Error error);
+
+    /** This comes before the acks that it is for. */
+    void credited(Credit credit);
+
+    /** Says for how many seconds the door had the appends whose acks follow. */
+    void held(double seconds);
+
+    void acked(Ack ack);
+
+    void probed(Probed answer);
+  }
+
+  /** The answer to one copy of a batch. */
+  public record Ack(int tag, int shard, long token, long seq, int status) {}
+
+  /** The answer to a probe. If it is {@code receiving}, the answer is still to come. */
+  public record Probed(
+      boolean hasLeader, boolean holdsAppends, boolean receiving, boolean leaderIsLate) {}
+
+  private static final int MAX_BODY = 16 << 20;
+  private static final int USUAL_BYTES = 256;
+
+  private final Listener listener;
+  private byte[] frame = new byte[USUAL_BYTES];
+  private int filled;
+  private int wanted = Frame.HEADER;
+
+  public FrameReader(Listener listener) {
+    this.listener = listener;
+  }
+
+  public void read(ByteBuf in) throws IOException {
+    while (in.isReadable()) {
+      int count = Math.min(in.readableBytes(), wanted - filled);
+      if (filled + count > frame.length) {
+        // It grows only as bytes really arrive.
+        frame = Arrays.copyOf(frame, Math.min(wanted, 2 * (filled + count)));
+      }
+      in.readBytes(frame, filled, count);
+      filled += count;
+      if (frame[0] != Frame.VERSION) {
+        throw new IOException("the answer is not a frame of a known version");
+      }
+      ByteBuffer whole = ByteBuffer.wrap(frame, 0, filled).order(ByteOrder.LITTLE_ENDIAN);
+      if (filled == Frame.HEADER) {
+        if (Integer.compareUnsigned(whole.getInt(2), MAX_BODY) > 0) {
+          throw new IOException("a frame is too large");
+        }
+        wanted += whole.getInt(2);
+      }
+      if (filled == wanted) {
+        take(whole.position(Frame.HEADER));
+      }
+    }
+  }
+
+  private void take(ByteBuffer body) throws IOException {
+    int type = Byte.toUnsignedInt(frame[1]);
+    if (body.getInt(6) != Frame.sum(type, frame, Frame.HEADER, body.remaining())) {
+      throw new IOException("a frame's checksum does not match");
+    }
+    filled = 0;
+    wanted = Frame.HEADER;
+    if (frame.length > USUAL_BYTES) {
+      frame = new byte[USUAL_BYTES];
+    }
+    try {
+      tell(type, body);
+    } catch (BufferUnderflowException cut) {
+      throw new IOException("a frame of type " + type + " is cut short", cut);
+    }
+  }
+
+  private void tell(int type, ByteBuffer body) throws IOException {
+    switch (type) {
+      case Frame.WELCOME -> listener.welcomed(Welcome.parse(body));
+      case Frame.ERROR -> listener.refused(Error.parseFrom(body));
+      case Frame.CREDIT -> listener.credited(Credit.parse(body));
+      case Frame.HELD -> listener.held(Integer.toUnsignedLong(body.getInt()) / 1e6);
+      case Frame.ACKS -> {
+        while (body.hasRemaining()) {
+          listener.acked(
+              new Ack(
+                  body.getInt(), body.getInt(), body.getLong(), body.getLong(), body.get() & 0xff));
+        }
+      }
+      case Frame.PROBED -> {
+        int flags = body.hasRemaining() ? body.get() : 0;
+        listener.probed(
+            new Probed((flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0));
+      }
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.github.driftproof.internal.frames;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * What the client needs of a door's greeting, which comes again whenever it changes: the name by
+ * which the door's answers over gRPC are known, the storage set of each slot, and the credit before
+ * any answer.
+ */
+public record Welcome(String door, ByteString slotSets, int firstCredit) {
+  private static final int USUAL_FIRST_CREDIT = 64 << 10;
+
+  // These are the keys of its fields.
+  private static final int SLOT_SETS = 8 << 3 | 2;
+  private static final int FIRST_CREDIT = 44 << 3;
+  private static final int DOOR = 90 << 3 | 2;
+
+  static Welcome parse(ByteBuffer body) throws IOException {
+    var in = CodedInputStream.newInstance(body);
+    String door = "";
+    ByteString slotSets = ByteString.EMPTY;
+    long credit = 0;
+    for (int key = in.readTag(); key != 0; key = in.readTag()) {
+      switch (key) {
+        case SLOT_SETS -> slotSets = in.readBytes();
+        case FIRST_CREDIT -> credit = Integer.toUnsignedLong(in.readUInt32());
+        case DOOR -> door = in.readString();
+        default -> in.skipField(key);
+      }
+    }
+    return new Welcome(
+        door, slotSets, credit == 0 ? USUAL_FIRST_CREDIT : (int) Math.min(credit, Credit.MOST));
+  }
+}
