@@ -47,6 +47,8 @@ func TestRecordedFramesAreThoseOfToday(t *testing.T) {
 	}
 	add("hello", wire.AppendFrame(nil, wire.TypeHello, wire.AppendMessage(nil, &pb.Hello{Cluster: "hårbor", Key: "dp_key", Founding: 1<<63 + 5})))
 	add("probe", wire.AppendFrame(nil, wire.TypeProbe, wire.AppendProbe(nil)))
+	renewal := &pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: &pb.Session{Secret: 77}, Number: 300}}}
+	add("renewal", wire.AppendFrame(nil, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 9), renewal)))
 	for _, a := range appendsToRecord() {
 		add("append", a.coded())
 	}
@@ -112,9 +114,11 @@ func answersToRecord() (all []recordedAnswer) {
 		all = append(all, recordedAnswer{strings.TrimSpace(fmt.Sprintln(says...)), wire.AppendFrame(nil, t, body)})
 	}
 	welcome := &pb.Welcome{Cluster: "c", Doors: []string{"a:1", "b:1"}, SlotSets: []byte{0, 1, 200}, Founding: 7, Zones: map[string]string{"a:1": "z"},
-		FirstCredit: 4096, DoorName: "9f", Revocations: &pb.Revocations{Revoked: []string{"1/x"}}}
-	add(wire.TypeWelcome, wire.AppendMessage(nil, welcome), "welcome", "9f", "0001c8", 4096)
-	add(wire.TypeWelcome, nil, "welcome", "", "", 64<<10)
+		FirstCredit: 4096, DoorName: "9f", Self: "a:1", Slow: []string{"b:1"}, SpreadMs: 2500, Revocations: &pb.Revocations{Revoked: []string{"1/x"}}}
+	add(wire.TypeWelcome, wire.AppendMessage(nil, welcome), "welcome", "9f", "0001c8", 4096, 0)
+	welcome.Slow = append(welcome.Slow, "a:1")
+	add(wire.TypeWelcome, wire.AppendMessage(nil, welcome), "welcome", "9f", "0001c8", 4096, 2500)
+	add(wire.TypeWelcome, nil, "welcome", "", "", 64<<10, 0)
 	add(wire.TypeError, wire.AppendMessage(nil, pb.Errorf(pb.Code_CODE_DENIED, "no")), "error", pb.Code_CODE_DENIED, "no")
 	for _, c := range []wire.Credit{{Set: 200, Bytes: 9}, {Bytes: wire.MaxCredit + 1, Mark: 1<<64 - 1}, {Set: 1, Pause: 1500 * time.Microsecond}, {Mark: 5, Pause: time.Hour}} {
 		read, _ := wire.ParseCredit(c.AppendTo(nil))
@@ -126,6 +130,15 @@ func answersToRecord() (all []recordedAnswer) {
 	for _, p := range []wire.Probed{{HasLeader: true}, {HoldsAppends: true}, {Receiving: true}, {LeaderIsLate: true}} {
 		add(wire.TypeProbed, p.AppendTo(nil), "probed", p.HasLeader, p.HoldsAppends, p.Receiving, p.LeaderIsLate)
 	}
-	add(wire.TypeNotices, wire.Notice{Secret: 1, Version: 2}.AppendTo(nil))
+	reply, pieces := wire.AppendID(nil, 1<<40), ""
+	for _, piece := range []*pb.SessionUpdate{{Version: 4}, {HoldMs: 8000}} {
+		reply = wire.AppendMessage(reply, &pb.Response{Body: &pb.Response_Update{Update: piece}})
+		pieces += fmt.Sprintf("%x", wire.AppendMessage(nil, piece))
+		add(wire.TypeReply, reply, "reply", 1<<40, pieces)
+	}
+	add(wire.TypeReply, append(wire.AppendID(nil, 2), wire.Failure(pb.Code_CODE_SESSION_ENDED, "over")...), "reply", 2, pb.Code_CODE_SESSION_ENDED)
+	notices := wire.Notice{Secret: 3, Version: wire.SessionEnded}.AppendTo(wire.Notice{Secret: 1 << 62, Version: 2}.AppendTo(nil))
+	add(wire.TypeNotices, notices, "notice", 1<<62, 2, "notice", 3, uint64(wire.SessionEnded))
+	add(wire.TypePeer-1, []byte("of a later release"))
 	return all
 }

@@ -12,6 +12,9 @@ final class Frame {
   static final int ERROR = 3;
   static final int APPENDS = 4;
   static final int ACKS = 5;
+  static final int REQUEST = 6;
+  static final int REPLY = 7;
+  static final int NOTICES = 8;
   static final int PROBE = 9;
   static final int PROBED = 10;
   static final int CREDIT = 11;

@@ -1,5 +1,7 @@
 package io.github.driftproof.internal.frames;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import io.github.driftproof.v1.Error;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -29,6 +31,12 @@ public final class FrameReader {
     void acked(Ack ack);
 
     void probed(Probed answer);
+
+    /** Gives the answer to a renewal: a coded update, or else an error that is not null. */
+    void replied(long id, byte[] update, Error error);
+
+    /** Hints that a session's changes have reached a version, or with -1 that it has ended. */
+    void noticed(long secret, long version);
   }
 
   /** The answer to one copy of a batch. */
@@ -40,6 +48,10 @@ public final class FrameReader {
 
   private static final int MAX_BODY = 16 << 20;
   private static final int USUAL_BYTES = 256;
+
+  // These are the keys of the fields of a Response.
+  private static final int RESPONSE_ERROR = 1 << 3 | 2;
+  private static final int RESPONSE_UPDATE = 2 << 3 | 2;
 
   private final Listener listener;
   private byte[] frame = new byte[USUAL_BYTES];
@@ -110,7 +122,31 @@ public final class FrameReader {
         listener.probed(
             new Probed((flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, (flags & 8) != 0));
       }
+      case Frame.REPLY -> reply(body.getLong(), CodedInputStream.newInstance(body));
+      case Frame.NOTICES -> {
+        while (body.hasRemaining()) {
+          listener.noticed(body.getLong(), body.getLong());
+        }
+      }
       default -> {}
     }
+  }
+
+  /** A door may give the update in several pieces, which protobuf merges when they are joined. */
+  private void reply(long id, CodedInputStream in) throws IOException {
+    ByteString update = null;
+    Error error = null;
+    for (int key = in.readTag(); key != 0; key = in.readTag()) {
+      switch (key) {
+        case RESPONSE_ERROR -> error = Error.parseFrom(in.readBytes());
+        case RESPONSE_UPDATE ->
+            update = update == null ? in.readBytes() : update.concat(in.readBytes());
+        default -> in.skipField(key);
+      }
+    }
+    if (update == null && error == null) {
+      throw new IOException("a renewal's reply is empty");
+    }
+    listener.replied(id, error == null ? update.toByteArray() : null, error);
   }
 }

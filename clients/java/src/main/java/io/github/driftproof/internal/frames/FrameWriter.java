@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Joined;
+import io.github.driftproof.v1.RenewRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class FrameWriter {
   private static final int CLUSTER = 1 << 3 | 2;
   private static final int KEY = 2 << 3 | 2;
   private static final int FOUNDING = 3 << 3 | 1;
+
+  /** This is the key of a Request's field for a renewal. */
+  private static final int RENEW = 4 << 3 | 2;
 
   private final ByteBuf out;
 
@@ -46,6 +50,13 @@ public final class FrameWriter {
       ByteString bytes = ByteString.copyFromUtf8(value);
       put(varint(out.writeByte(field), bytes.size()), bytes);
     }
+  }
+
+  public FrameWriter renew(long id, RenewRequest request) {
+    begin(Frame.REQUEST);
+    ByteString bytes = request.toByteString();
+    put(varint(out.writeLongLE(id).writeByte(RENEW), bytes.size()), bytes);
+    return end();
   }
 
   public FrameWriter probe() {

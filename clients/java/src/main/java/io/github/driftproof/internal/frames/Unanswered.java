@@ -19,6 +19,7 @@ public final class Unanswered {
   public static final class Request {
     private final AppendManyResponse.Builder reply = AppendManyResponse.newBuilder();
     private final List<Joined> batches;
+    private final int cost;
     private final double sentAt;
     private Credit credit;
     private int left;
@@ -27,6 +28,11 @@ public final class Unanswered {
       this.batches = batches;
       this.sentAt = sentAt;
       left = batches.size();
+      cost = Joined.costOf(batches);
+    }
+
+    public int cost() {
+      return cost;
     }
 
     public boolean isAnswered() {

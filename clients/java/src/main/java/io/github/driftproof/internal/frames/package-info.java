@@ -1,6 +1,6 @@
 /**
- * The frames in which appends go to a door, and the rules for sending them. Nothing here has a
- * clock, a thread or a socket. The Go package {@code internal/net/wire} defines the formats, and
- * the tests check cases that it has recorded.
+ * The frames in which appends and renewals go to a door, and the rules for sending appends. Nothing
+ * here has a clock, a thread or a socket. The Go package {@code internal/net/wire} defines the
+ * formats, and the tests check cases that it has recorded.
  */
 package io.github.driftproof.internal.frames;

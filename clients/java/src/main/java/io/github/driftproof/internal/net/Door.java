@@ -10,6 +10,7 @@ import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Signal;
 import io.github.driftproof.v1.Done;
+import io.github.driftproof.v1.RenewRequest;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.net.InetAddress;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * Calls one door. It has two connections for gRPC, so that renewals never wait behind events, and
- * one for appends. It makes each when that is first needed. A call fails with the service's refusal
+ * one for frames. It makes each when that is first needed. A call fails with the service's refusal
  * or a {@link NoAnswer}, and cancelling its scope withdraws it.
  */
 public final class Door {
@@ -38,7 +39,7 @@ public final class Door {
     DEAD
   }
 
-  private static final String LEFT = "the client has left the door";
+  static final String LEFT = "the client has left the door";
   private static final String HEALTH_CHECK = "/grpc.health.v1.Health/Check";
   private static final byte[] SERVING = {8, 1};
   private static final double LEAST_SPARE_GAP = 1;
@@ -58,7 +59,7 @@ public final class Door {
   private final Loop loop;
   private final Directory directory;
   private final String addr;
-  private final AppendRoute appends;
+  private final FrameRoute frames;
   private final Signal leaving = new Signal();
 
   /** The calls under way, and whether each may finish after the door is left. */
@@ -90,7 +91,7 @@ public final class Door {
     directory = network.directory();
     sharedUntil = standby ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
     shared = standby;
-    appends = new AppendRoute(this, network, finder, sharedUntil);
+    frames = new FrameRoute(this, network, finder, sharedUntil);
   }
 
   public String addr() {
@@ -117,7 +118,7 @@ public final class Door {
   public boolean isSplit() {
     return Stream.concat(
                 connections.values().stream().map(GrpcConnection::reached),
-                Stream.of(appends.reached()))
+                Stream.of(frames.reached()))
             .filter(Objects::nonNull)
             .distinct()
             .count()
@@ -142,7 +143,7 @@ public final class Door {
 
   /** Sets when a standby, which carries all on its one connection, makes its other handshakes. */
   public void settleAfter(double seconds) {
-    appends.dialBy(Loop.now() + seconds);
+    frames.dialBy(Loop.now() + seconds);
     sharedUntil = Math.min(sharedUntil, Loop.now() + seconds + LEAVING_APPENDS);
   }
 
@@ -154,7 +155,7 @@ public final class Door {
   /** Opens a stream for appends. It waits for a handshake only if it has no connection to use. */
   public void openAppends(
       Scope scope, AppendStream.Listener listener, Consumer<AppendStream> opened) {
-    appends.open(scope, Loop.now() < sharedUntil ? 0 : spareGap(), listener, opened);
+    frames.open(scope, Loop.now() < sharedUntil ? 0 : spareGap(), listener, opened);
   }
 
   /**
@@ -167,8 +168,20 @@ public final class Door {
       MessageLite request,
       Consumer<byte[]> answered,
       Consumer<RuntimeException> failed) {
-    new Call(scope, rpc.path(), rpc.bulk(), rpc == Rpc.RENEW, false, answered, failed)
-        .sendLast(request);
+    if (request instanceof RenewRequest renewal && frames.takesRenewal()) {
+      frames.renew(scope, renewal, answered, failed);
+    } else {
+      new Call(scope, rpc.path(), rpc.bulk(), rpc == Rpc.RENEW, false, answered, failed)
+          .sendLast(request);
+    }
+  }
+
+  /**
+   * Runs a step once a session may have changes after this version, or may no longer be told of
+   * them. It returns false instead if that is so already, and the caller must then ask for them.
+   */
+  public boolean awaitNews(Scope scope, long secret, long version, Runnable then) {
+    return frames.awaitNews(scope, secret, version, then);
   }
 
   /** Opens a call that has many replies. */
@@ -187,11 +200,11 @@ public final class Door {
 
   /** Does the same on the connections for events. */
   public void probeBulk(Scope scope, Consumer<Health> then) {
-    if (appends.reached() == null) {
+    if (frames.reached() == null) {
       probe(scope, true, then);
       return;
     }
-    appends.probe(
+    frames.probe(
         scope,
         health -> {
           if (health == Health.WELL && bulkCalls > 0) {
@@ -238,7 +251,7 @@ public final class Door {
     if (!left) {
       left = true;
       leaving.fire();
-      appends.close(LEFT);
+      frames.leave();
       calls.forEach(
           (exchange, outlasts) -> {
             if (!outlasts) {
@@ -297,6 +310,10 @@ public final class Door {
     var connection = new GrpcConnection(network, addr);
     connection.dial(finder.get());
     return connection;
+  }
+
+  void noteLeaveWithin(double seconds) {
+    leaveWithin = seconds;
   }
 
   /** Notes a sign that the door works. */

@@ -7,6 +7,7 @@ import io.github.driftproof.internal.frames.FrameWriter;
 import io.github.driftproof.internal.frames.Unanswered;
 import io.github.driftproof.internal.frames.Welcome;
 import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.v1.RenewRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -15,13 +16,13 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * A connection that carries only appends, in the door's own frames. Only the loop's thread uses it,
- * and without the lock.
+ * A connection that carries appends and renewals, in the door's own frames. Only the loop's thread
+ * uses it, and without the lock.
  */
 final class FrameConnection extends Connection implements FrameReader.Listener {
   /** How a connection has ended. */
   enum Ending {
-    /** It has carried appends, or had none to carry. */
+    /** The door has answered on it, or had nothing to answer. */
     SERVED,
     FAILED,
     /** The other end has said that it speaks only HTTP. */
@@ -35,6 +36,10 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
     void answered();
 
     void held();
+
+    void replied(long id, byte[] update, io.github.driftproof.v1.Error error);
+
+    void noticed(long secret, long version);
 
     void ended(Ending ending, String why);
   }
@@ -60,6 +65,7 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   private boolean flushing;
   private boolean receiving;
   private int emptyAnswers;
+  private volatile boolean silentSinceRenewal;
 
   /** This needs the lock. */
   FrameConnection(Network network, String addr, Owner owner) {
@@ -85,10 +91,10 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   }
 
   /** Sends a request. The owner may look at it, on the loop, whenever it hears of an answer. */
-  void send(Unanswered.Request request, long secret, int cost) {
+  void send(Unanswered.Request request, long secret) {
     if (isUsable()) {
       usedAt = Loop.now();
-      FrameWriter out = writer(cost);
+      FrameWriter out = writer(request.cost());
       try {
         unanswered.send(request, secret, out);
         write(out);
@@ -97,6 +103,19 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
         close(full.getMessage());
       }
     }
+  }
+
+  void renew(long id, RenewRequest request) {
+    if (isUsable()) {
+      usedAt = Loop.now();
+      silentSinceRenewal = true;
+      write(writer(0).renew(id, request));
+    }
+  }
+
+  /** Says whether it has brought no byte since its latest renewal. Any thread may call this. */
+  boolean isSilentSinceRenewal() {
+    return silentSinceRenewal;
   }
 
   void probe(Consumer<Door.Health> then) {
@@ -129,6 +148,7 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) throws IOException {
     try {
+      silentSinceRenewal = false;
       if (failure() == null) {
         reader.read((ByteBuf) bytes);
       }
@@ -191,11 +211,21 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   }
 
   @Override
+  public void replied(long id, byte[] update, io.github.driftproof.v1.Error error) {
+    loop.post(() -> owner.replied(id, update, error));
+  }
+
+  @Override
+  public void noticed(long secret, long version) {
+    loop.post(() -> owner.noticed(secret, version));
+  }
+
+  @Override
   boolean ping() {
     if (!unanswered.isEmpty() && emptyAnswers >= EMPTY_ANSWERS) {
       close("the door no longer has the appends");
-    } else if (!unanswered.isEmpty() || !probes.isEmpty()) {
-      emptyAnswers++;
+    } else if (!unanswered.isEmpty() || !probes.isEmpty() || silentSinceRenewal) {
+      emptyAnswers += unanswered.isEmpty() ? 0 : 1;
       probe(health -> {});
       return true;
     } else if (Loop.now() - usedAt > IDLE_SECONDS) {

@@ -10,6 +10,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.github.driftproof.DriftproofException;
 import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.v1.Code;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Base64;
 import java.util.List;
@@ -33,6 +34,13 @@ public final class Wire {
     } catch (InvalidProtocolBufferException failure) {
       throw new DriftproofException(ErrorCode.OTHER, "a door's reply does not parse", failure);
     }
+  }
+
+  /** Turns what the service has said into its refusal, or into a {@link NoAnswer}. */
+  static RuntimeException failure(io.github.driftproof.v1.Error error) {
+    return error.getCode() == Code.CODE_UNAVAILABLE
+        ? new NoAnswer(error.getMessage(), true, error.getRetryAfterMs() / 1e3)
+        : Errors.from(error);
   }
 
   /**
@@ -60,9 +68,8 @@ public final class Wire {
       if (!details.isEmpty()) {
         error.mergeFrom(Any.parseFrom(details.get(0)).getValue());
       }
-      return code.equals("UNAVAILABLE")
-          ? new NoAnswer(message, true, error.getRetryAfterMs() / 1e3)
-          : Errors.from(error.build());
+      return failure(
+          (code.equals("UNAVAILABLE") ? error.setCode(Code.CODE_UNAVAILABLE) : error).build());
     } catch (InvalidProtocolBufferException | IllegalArgumentException garbled) {
       return new NoAnswer("the door's refusal does not parse");
     }

@@ -62,9 +62,16 @@ final class Holdings {
     return recalls.flushing(Loop.now());
   }
 
-  /** Keeps asking for changes. */
+  /** Keeps asking for changes, except while the door would send notice of any. */
   void watch() {
-    fetch(session.scope, Rpc.POLL_MS, update -> catchUp(session.scope, update, this::watch));
+    Scope scope = session.scope;
+    session.doors.atDoor(
+        scope,
+        visit -> {
+          if (!visit.door().awaitNews(scope, session.id.getSecret(), version, this::watch)) {
+            fetch(scope, Rpc.POLL_MS, update -> catchUp(scope, update, this::watch));
+          }
+        });
   }
 
   private void fetch(Scope scope, int waitMs, Consumer<SessionUpdate> then) {

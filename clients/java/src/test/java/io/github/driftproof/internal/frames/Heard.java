@@ -31,6 +31,7 @@ final class Heard implements FrameReader.Listener {
   public void welcomed(Welcome welcome) {
     String slotSets = HexFormat.of().formatHex(welcome.slotSets().toByteArray());
     note("welcome", welcome.door(), slotSets, welcome.firstCredit());
+    note(Math.round(welcome.leaveWithin() * 1e3));
   }
 
   @Override
@@ -52,6 +53,16 @@ final class Heard implements FrameReader.Listener {
   public void acked(FrameReader.Ack ack) {
     note("ack", Integer.toUnsignedLong(ack.tag()), Integer.toUnsignedLong(ack.shard()));
     note(ack.token(), ack.seq(), ack.status());
+  }
+
+  @Override
+  public void replied(long id, byte[] update, Error error) {
+    note("reply", id, error == null ? HexFormat.of().formatHex(update) : error.getCode());
+  }
+
+  @Override
+  public void noticed(long secret, long version) {
+    note("notice", secret, version);
   }
 
   @Override

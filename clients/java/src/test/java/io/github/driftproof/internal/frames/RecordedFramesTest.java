@@ -14,6 +14,8 @@ import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Outbox;
 import io.github.driftproof.v1.BatchFailure;
 import io.github.driftproof.v1.LeaseRef;
+import io.github.driftproof.v1.RenewRequest;
+import io.github.driftproof.v1.Session;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
@@ -68,10 +70,13 @@ class RecordedFramesTest {
   }
 
   @Test
-  void helloAndProbeAreWrittenAsInGo() throws IOException {
+  void helloProbeAndRenewalAreWrittenAsInGo() throws IOException {
     FrameWriter hello = writer().hello("h\u00e5rbor", "dp_key", Long.MIN_VALUE + 5);
     assertWritten(bytes(cases("hello").get(0)), hello, "hello");
     assertWritten(bytes(cases("probe").get(0)), writer().probe(), "probe");
+    var renewal =
+        RenewRequest.newBuilder().setNumber(300).setSession(Session.newBuilder().setSecret(77));
+    assertWritten(bytes(cases("renewal").get(0)), writer().renew(9, renewal.build()), "renewal");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.github.driftproof.internal.frames.Welcome;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Signal;
+import io.github.driftproof.v1.RenewRequest;
 import io.github.driftproof.v1.Session;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
@@ -22,12 +23,16 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The way of appends to one door. They go as frames, which cost the door far less, whenever there
- * is a connection for those. Otherwise they go over gRPC. That one rule covers a failover, a
- * handshake that hangs, a refusal, and a proxy that passes only HTTP/2.
+ * The way of appends and renewals to one door. They go as frames, which cost the door far less,
+ * whenever there is a connection for those, which the first append makes. Otherwise they go over
+ * gRPC. That one rule covers a failover, a handshake that hangs, a refusal, and a proxy that passes
+ * only HTTP/2.
  */
-final class AppendRoute implements FrameConnection.Owner {
+final class FrameRoute implements FrameConnection.Owner {
   private static final double LONGEST_PAUSE = 600;
+
+  /** A renewal does not go behind appends of a greater cost than this. */
+  private static final int LIGHT = 16 << 10;
 
   private final Door door;
   private final Network network;
@@ -36,7 +41,9 @@ final class AppendRoute implements FrameConnection.Owner {
   private final Set<Stream> streams = new LinkedHashSet<>();
   private final Signal changed = new Signal();
   private final Pauses pauses = new Pauses(1, LONGEST_PAUSE);
+  private final Signal news = new Signal();
   private FrameConnection connection;
+  private FrameRenewals renewals;
 
   /** This is null until the door has greeted the connection. */
   private Welcome welcome;
@@ -44,7 +51,7 @@ final class AppendRoute implements FrameConnection.Owner {
   private double dialFrom;
   private double dialledAt;
 
-  AppendRoute(
+  FrameRoute(
       Door door,
       Network network,
       Supplier<CompletableFuture<List<InetAddress>>> finder,
@@ -78,11 +85,11 @@ final class AppendRoute implements FrameConnection.Owner {
   }
 
   private AppendStream newStream(Scope scope, AppendStream.Listener listener) {
-    if (welcome != null && !door.isLeft()) {
+    if (isOpen()) {
       return new Stream(scope, listener);
     }
     awaitFrames(scope, listener);
-    return new GrpcAppends(door, scope, listener, () -> welcome != null && !door.isLeft());
+    return new GrpcAppends(door, scope, listener, this::isOpen);
   }
 
   private void awaitFrames(Scope scope, AppendStream.Listener listener) {
@@ -103,6 +110,7 @@ final class AppendRoute implements FrameConnection.Owner {
     if (connection == null && !door.isLeft() && Loop.now() >= dialFrom) {
       var made = new FrameConnection(network, door.addr(), this);
       connection = made;
+      renewals = new FrameRenewals(made, this::closeIfDone);
       dialledAt = Loop.now();
       loop.io(() -> made.dial(finder.get()));
     }
@@ -114,16 +122,51 @@ final class AppendRoute implements FrameConnection.Owner {
     loop.io(() -> probed.probe(health -> scope.soon(() -> then.accept(health))));
   }
 
-  void close(String why) {
+  /** Says whether a renewal would be held up neither by events nor by a connection that hangs. */
+  boolean takesRenewal() {
+    return isOpen()
+        && !connection.isSilentSinceRenewal()
+        && streams.stream().mapToLong(stream -> stream.cost).sum() <= LIGHT;
+  }
+
+  void renew(
+      Scope scope,
+      RenewRequest request,
+      Consumer<byte[]> answered,
+      Consumer<RuntimeException> failed) {
+    renewals.send(scope, request, answered, failed);
+  }
+
+  /** See {@link Door#awaitNews}. */
+  boolean awaitNews(Scope scope, long secret, long version, Runnable then) {
+    boolean willTell = isOpen() && renewals.willTell(secret, version);
+    if (willTell) {
+      news.await(scope, then);
+    }
+    return willTell;
+  }
+
+  private boolean isOpen() {
+    return welcome != null && !door.isLeft();
+  }
+
+  /** Ends the appends. A renewal may still be answered. */
+  void leave() {
+    loop.post(() -> endStreams(Door.LEFT));
+    closeIfDone();
+  }
+
+  private void closeIfDone() {
     FrameConnection closed = connection;
-    if (closed != null) {
-      loop.io(() -> closed.close(why));
+    if (door.isLeft() && closed != null && renewals.isEmpty()) {
+      loop.io(() -> closed.close(Door.LEFT));
     }
   }
 
   @Override
   public void welcomed(Welcome latest) {
     welcome = latest;
+    door.noteLeaveWithin(latest.leaveWithin());
     changed.fire();
     streams.forEach(stream -> stream.told = latest);
     tellEach(stream -> stream.listener.changed());
@@ -141,6 +184,21 @@ final class AppendRoute implements FrameConnection.Owner {
   }
 
   @Override
+  public void replied(long id, byte[] update, io.github.driftproof.v1.Error error) {
+    if (error == null) {
+      door.noteReply();
+      network.directory().noteOwn(door.addr());
+    }
+    renewals.replied(id, update, error);
+  }
+
+  @Override
+  public void noticed(long secret, long version) {
+    renewals.noticed(secret, version);
+    news.fire();
+  }
+
+  @Override
   public void ended(FrameConnection.Ending ending, String why) {
     connection = null;
     welcome = null;
@@ -151,7 +209,13 @@ final class AppendRoute implements FrameConnection.Owner {
       boolean lasting = ending == FrameConnection.Ending.ONLY_HTTP;
       dialFrom = Loop.now() + (lasting ? Pauses.between(0.5, 1) * LONGEST_PAUSE : pauses.next());
     }
+    renewals.fail(why);
+    endStreams(why);
+  }
+
+  private void endStreams(String why) {
     changed.fire();
+    news.fire();
     // What was answered in full still counts.
     tellEach(Stream::deliver);
     tellEach(stream -> stream.scope.finish(() -> stream.listener.broken(new NoAnswer(why))));
@@ -167,6 +231,7 @@ final class AppendRoute implements FrameConnection.Owner {
     private final FrameConnection carrier = connection;
     private final Deque<Unanswered.Request> requests = new ArrayDeque<>(2);
     private Welcome told = welcome;
+    private long cost;
 
     Stream(Scope within, Listener listener) {
       this.listener = listener;
@@ -178,6 +243,7 @@ final class AppendRoute implements FrameConnection.Owner {
     void deliver() {
       while (scope.isActive() && !requests.isEmpty() && requests.element().isAnswered()) {
         Unanswered.Request request = requests.remove();
+        cost -= request.cost();
         listener.replied(request.reply(), request.credit());
       }
     }
@@ -186,7 +252,8 @@ final class AppendRoute implements FrameConnection.Owner {
     public void send(Session session, List<Joined> batches) {
       var request = new Unanswered.Request(batches, Loop.now());
       requests.add(request);
-      loop.io(() -> carrier.send(request, session.getSecret(), Joined.costOf(batches)));
+      cost += request.cost();
+      loop.io(() -> carrier.send(request, session.getSecret()));
     }
 
     @Override
