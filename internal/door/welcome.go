@@ -122,6 +122,7 @@ func (d *Door) tellMore() {
 // currentWelcome adds what changes too often to be worth a packet to every client. d.mu is held.
 func (d *Door) currentWelcome() *pb.Welcome {
 	w := proto.CloneOf(d.welcome)
+	w.DoorName = d.name
 	w.NoStandbys, w.RecoveryFloor, w.FirstCredit = !d.takesStandbys(), new(d.recoveryFloor), d.bundler.FirstCredit()
 	if w.Slow, w.SpreadMs = d.slowDoors, uint32(d.spread().Milliseconds()); d.leaveMs.Load() == 0 {
 		w.Slow = slices.DeleteFunc(slices.Clone(w.Slow), func(addr string) bool { return addr == w.GetSelf() })
