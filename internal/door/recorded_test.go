@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	pacing "github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 var update = flag.Bool("update", false, "write the recorded frames again")
@@ -35,7 +38,7 @@ type recordedAnswer struct {
 	Frame []byte
 }
 
-// The Java client's tests check the same file, so a change of a format fails there too until the client follows.
+// The Java client's tests check the same file, so a change of a format, or of when to send, fails there too until the client follows.
 func TestRecordedFramesAreThoseOfToday(t *testing.T) {
 	var lines []string
 	add := func(name string, value any) {
@@ -61,6 +64,7 @@ func TestRecordedFramesAreThoseOfToday(t *testing.T) {
 	for _, us := range []time.Duration{-5, 0, 249, 251, 1200, 82_000, 930_000, 931_000, 60_000_000} {
 		add("trip", []any{us, wire.TripFor(us * time.Microsecond).Tag()})
 	}
+	add("steps", stepsToRecord())
 	want := []byte("[\n" + strings.Join(lines, ",\n") + "\n]\n")
 	if *update {
 		if err := os.WriteFile(recordedFrames, want, 0o644); err != nil {
@@ -70,6 +74,33 @@ func TestRecordedFramesAreThoseOfToday(t *testing.T) {
 	if got, err := os.ReadFile(recordedFrames); err != nil || !bytes.Equal(got, want) {
 		t.Fatalf("%s is out of date (%v): run this test with -update, and then the Java client's tests", recordedFrames, err)
 	}
+}
+
+// stepsToRecord has a sender try to send, and be answered, at random times. Each step is the µs, what happened and to what cost.
+func stepsToRecord() (steps []string) {
+	var s pacing.Sender
+	var inFlight []int
+	var now clock.Instant
+	random := rand.New(rand.NewPCG(1, 2))
+	s.Welcomed(2000)
+	s.Measured(5 * time.Millisecond)
+	for range 600 {
+		longest := []time.Duration{time.Millisecond, time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond, 3 * time.Second}[random.IntN(5)]
+		now = now.Add(time.Duration(1+random.Int64N(longest.Microseconds())) * time.Microsecond)
+		us, cost := time.Duration(now).Microseconds(), 1+random.IntN(2500)
+		if len(inFlight) > 0 && random.IntN(5) < 2 {
+			c := wire.Credit{Bytes: random.IntN(6000), Pause: time.Duration(max(random.IntN(60)-40, 0)) * time.Millisecond}
+			s.Granted(c, now)
+			s.Landed(inFlight[0], now)
+			steps, inFlight = append(steps, fmt.Sprint(us, " answered ", inFlight[0], c.Bytes, c.Pause.Microseconds())), inFlight[1:]
+		} else if may, _ := s.MaySend(now); may {
+			s.Sent(cost, now)
+			steps, inFlight = append(steps, fmt.Sprint(us, " sent ", cost)), append(inFlight, cost)
+		} else {
+			steps = append(steps, fmt.Sprint(us, " kept ", cost))
+		}
+	}
+	return steps
 }
 
 func appendsToRecord() []recordedAppend {

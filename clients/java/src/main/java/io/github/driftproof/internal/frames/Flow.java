@@ -2,36 +2,54 @@ package io.github.driftproof.internal.frames;
 
 /**
  * Says how much may be sent to one storage set, and when. It obeys the credit and the pause of the
- * door's latest answer, and has no pacing of its own. Sizes are costs, and times are seconds.
+ * door's latest answer, as the Go package {@code internal/pace} does. Sizes are costs, and times
+ * are seconds.
  */
 public final class Flow {
-  /** A credit that has gone unused for this long no longer holds. */
-  private static final double IDLE = 1.5;
+  /** What a door has said no longer holds once the client has been idle for this long. */
+  private static final double HORIZON = 1.5;
+
+  /** An answer is overdue once it has taken this much longer than distance explains. */
+  private static final double SHORT_QUEUE = 0.02;
 
   private static final double LEAST_AFTER_REFUSAL = 0.008;
 
-  private int credit = Credit.MOST;
-  private double pause;
+  /** This is null until the door has answered. */
+  private Credit told;
+
   private long mark;
   private long unanswered;
-  private double answeredAt = Double.NEGATIVE_INFINITY;
 
-  /** Says whether nothing can be sent before another answer. */
+  /** When the latest answer came, or a request was sent while none was unanswered. */
+  private double movedAt;
+
+  private double resumeAt;
+
+  /** Says whether nothing can be sent before another answer, whatever the time. */
   public boolean awaitsAnswer() {
-    return unanswered > 0 && (pause > 0 || unanswered >= credit);
+    return unanswered > 0 && told != null && (told.pause() > 0 || unanswered >= told.bytes());
   }
 
-  /** Returns what is left of the pause, once all is answered. */
+  /** Returns what is left of the pause. */
   public double rest(double now) {
-    return Math.max(answeredAt + pause - now, 0);
+    return Math.max(resumeAt - now, 0);
   }
 
-  /** Returns what may go now, in one write. The last batch of that may pass it. */
-  public long room(int firstCredit, double now) {
-    if (unanswered == 0 && now - answeredAt >= IDLE) {
-      credit = Math.min(credit, firstCredit);
+  /**
+   * Returns what may go now, in one write, whose last batch may pass it. Behind an overdue answer
+   * appends gather, since a door's word comes too late for a sudden overload. The distance is the
+   * time of the quickest renewal.
+   */
+  public long room(int firstCredit, double distance, double now) {
+    if (unanswered == 0 && now - Math.max(movedAt, resumeAt) >= HORIZON) {
+      told = null;
     }
-    return awaitsAnswer() || rest(now) > 0 ? 0 : Math.max(credit - unanswered, 1);
+    long credit = told == null ? firstCredit : told.bytes();
+    if (unanswered == 0) {
+      return rest(now) > 0 ? 0 : Math.max(credit, 1);
+    }
+    boolean overdue = now - movedAt >= 2 * distance + SHORT_QUEUE;
+    return overdue || awaitsAnswer() ? 0 : Math.max(credit - unanswered, 0);
   }
 
   /** Returns the mark for a batch that is sent for the first time. */
@@ -39,22 +57,21 @@ public final class Flow {
     return mark;
   }
 
-  public void sent(long cost) {
+  public void sent(long cost, double now) {
+    movedAt = unanswered == 0 ? now : movedAt;
     unanswered += cost;
   }
 
-  public void answered(long cost, Credit told, double now) {
+  public void answered(long cost, Credit latest, double now) {
     unanswered -= cost;
-    credit = told.bytes();
-    pause = told.pause();
-    mark = told.mark();
-    answeredAt = now;
+    told = latest;
+    mark = latest.mark();
+    movedAt = now;
+    resumeAt = now + latest.pause();
   }
 
-  /**
-   * Returns how long to wait before sending again what was refused, or 0 if the door has not said.
-   */
-  public double afterRefusal() {
-    return pause > 0 ? Math.max(pause, LEAST_AFTER_REFUSAL) : 0;
+  /** Returns how long to wait before sending again what was refused, or 0 if no door has said. */
+  public double afterRefusal(double now) {
+    return told == null || told == Credit.UNLIMITED ? 0 : Math.max(rest(now), LEAST_AFTER_REFUSAL);
   }
 }

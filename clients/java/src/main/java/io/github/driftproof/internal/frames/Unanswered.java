@@ -89,7 +89,7 @@ public final class Unanswered {
   private final Map<Integer, Place> places = new HashMap<>();
   private int last;
   private Credit credit = Credit.UNLIMITED;
-  private double held = Double.NaN;
+  private double held;
   private int trip;
   private double timedAt = Double.NEGATIVE_INFINITY;
 
@@ -141,7 +141,7 @@ public final class Unanswered {
 
   public void credited(Credit told) {
     credit = told;
-    held = Double.NaN;
+    held = 0;
   }
 
   public void held(double seconds) {
@@ -156,7 +156,7 @@ public final class Unanswered {
       return false;
     }
     places.remove(number);
-    if (!Double.isNaN(held)) {
+    if (ack.status() == STORED) {
       trip = tripFor(now - place.request.sentAt - held);
       timedAt = now;
     }

@@ -50,9 +50,14 @@ final class Renewals {
     session.doors.atDoor(session.scope, this::renewAt);
   }
 
+  /** Returns the time of the quickest renewal, as far as distance can explain it. */
+  double distance() {
+    return Math.min(quickest, FARTHEST_TRIP);
+  }
+
   /** A far client has used up much of a short lease when an answer comes, so it renews sooner. */
   private double period() {
-    double distance = heard > 0 ? Math.min(quickest, FARTHEST_TRIP) : 0;
+    double distance = heard > 0 ? distance() : 0;
     return Math.max(lease / 3 - distance / 2, lease / 6);
   }
 

@@ -111,7 +111,7 @@ final class Sender implements AppendStream.Listener {
 
   private void sendWhatIsAllowed() {
     double now = Loop.now();
-    long room = flow.room(stream.firstCredit(), now);
+    long room = flow.room(stream.firstCredit(), session.renewals.distance(), now);
     while (room > 0
         && flights.size() < stream.mostRequests()
         && pipeline.hasReady()
@@ -140,7 +140,7 @@ final class Sender implements AppendStream.Listener {
     copies.forEach(copy -> batches.add(copy.batch()));
     int cost = Joined.costOf(batches);
     flights.add(new Flight(copies, cost));
-    flow.sent(cost);
+    flow.sent(cost, Loop.now());
     requests++;
     stream.send(session.id, batches);
     return cost;
@@ -256,7 +256,8 @@ final class Sender implements AppendStream.Listener {
     if (!stalled) {
       path.failed(waitingSince, Loop.now());
     }
-    beginAgain(stalled && flow.afterRefusal() > 0 ? flow.afterRefusal() : pauses.next());
+    double told = stalled ? flow.afterRefusal(Loop.now()) : 0;
+    beginAgain(told > 0 ? told : pauses.next());
   }
 
   private void beginAgain(double pause) {

@@ -158,6 +158,25 @@ class RecordedFramesTest {
   }
 
   @Test
+  void aFlowSendsJustWhenGoWould() throws IOException {
+    var flow = new Flow();
+    for (JsonElement each : cases("steps").get(0).getAsJsonArray()) {
+      String[] step = each.getAsString().split(" ");
+      double now = Long.parseLong(step[0]) / 1e6;
+      int cost = Integer.parseInt(step[2]);
+      if (step[1].equals("answered")) {
+        double pause = Long.parseLong(step[4]) / 1e6;
+        flow.answered(cost, new Credit(0, Integer.parseInt(step[3]), 0, pause), now);
+      } else if (flow.room(2000, 0.005, now) > 0) {
+        assertEquals("sent", step[1], each.toString());
+        flow.sent(cost, now);
+      } else {
+        assertEquals("kept", step[1], each.toString());
+      }
+    }
+  }
+
+  @Test
   void aFrameWithAnyBitFlippedIsNeverBelieved() throws IOException {
     for (JsonElement each : cases("answer")) {
       for (int bit = 0; bit < 8 * frameOf(each).length; bit++) {

@@ -96,7 +96,7 @@ class UnansweredTest {
     sent.send(1, 1);
     assertEquals(5, sent.firstTag() >> 20);
     sent.unanswered.credited(Credit.UNLIMITED);
-    sent.ack(sent.firstTag(), 2, STORED, 1.9);
+    sent.ack(sent.firstTag(), 2, BUSY, 1.9);
     sent.send(1, 2);
     assertEquals(63, sent.firstTag() >> 20);
   }
