@@ -28,6 +28,8 @@ const (
 	// call again only once those have timed out: a gateway after 3 s, and a storage node after up to 4 s. The rest is for the
 	// handshakes, the leader's visit and the drift of both clocks.
 	rebootInquiry = 6 * time.Second
+	// rollCallInquiry is enough once every gateway has answered. It lets any other node call whose connections were reset.
+	rollCallInquiry = 1250 * time.Millisecond
 	// longestInquiry is for single storage nodes that boot more slowly than the servers. No time ends the wait for most nodes of one set.
 	longestInquiry = time.Minute
 )
@@ -45,6 +47,8 @@ type halting struct {
 	proposedIn atomic.Uint64
 	// checkedIn is the latest term in which the gateways' marks and the record have been looked at.
 	checkedIn atomic.Uint64
+	// presentIn is the term in which every gateway has answered, or 0.
+	presentIn atomic.Uint64
 	inquiry   inquiry
 }
 
@@ -110,7 +114,11 @@ func (r *Replica) hasAsked(term uint64) bool {
 	case !h.unwitnessed.Load(), epoch.IsRecovery(latest) && latest.GetTerm() == term:
 		return r.controller.HeardAll() || h.inquiry.inTerm > briefInquiry
 	}
-	return h.inquiry.inTerm > rebootInquiry && r.controller.HeardASet(term) && (r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
+	least := rebootInquiry
+	if h.presentIn.Load() == term {
+		least = rollCallInquiry
+	}
+	return h.inquiry.inTerm > least && r.controller.HeardASet(term) && (r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
 }
 
 // asksInVain reports whether the leader of a term has had time to hear a set, and has heard none. It needs the inquiry's lock.
@@ -169,7 +177,7 @@ func (r *Replica) describeInquiry() []string {
 			"start them. If every set is gone for good, vouch for a majority of the servers"}
 	}
 	return []string{fmt.Sprintf(sets.Inquires+", and serves nothing until the other nodes have said what they know to be committed: "+
-		"that takes %v, or up to %v while a storage node is silent", rebootInquiry, r.cfg.Limits.Inquiry)}
+		"that takes up to %v, or %v while a storage node is silent", rebootInquiry, r.cfg.Limits.Inquiry)}
 }
 
 // readBarrier is barrier for a client's question. A majority is not enough for that while the log may have gone back.

@@ -1,0 +1,73 @@
+package nodesim
+
+import (
+	"testing"
+	"time"
+)
+
+func twoGateways(s *setup) { s.Gateways = 2 }
+
+func (w *world) secondGateway() *node { return w.cluster.nodes[w.setup.Servers+1] }
+
+func TestAppendsResumeSoonAfterARebootOnceEveryGatewayHasAnswered(t *testing.T) {
+	tellWith(t, twoGateways, func(w *world, d dice) {
+		w.withAnIdleSet(d)
+		l := w.acquire(w.cluster.connectTo(w.gateway()), probeShard, time.Minute)
+		w.store(d, l)
+		w.sleep(time.Second)
+		var start func()
+		w.locked(func() { start = w.powerOff(w.cluster.servers()...) })
+		w.sleep(10 * time.Second)
+		start()
+		began := w.observer.Now()
+		w.must(w.appendSome(d, l), "appending")
+		took := w.observer.Now().Sub(began)
+		w.assert(took < 2*time.Second, "the first append took %v", took)
+	})
+}
+
+// The first gateway has seen nothing that the old disks lack, and answers at once.
+func tellOfALateGateway(t *testing.T, beforeImage func(w *world) (afterCut func())) {
+	tellWith(t, twoGateways, func(w *world, _ dice) {
+		w.nextHolder(time.Minute, 1)
+		afterCut := beforeImage(w)
+		healFirst := w.deafen(w.gateway().host)
+		w.sleep(200 * time.Millisecond)
+		putBack := w.imageServers(true)
+		afterCut()
+		w.must(w.putPool("lost"), "making a pool")
+		w.sleep(5 * time.Second)
+		healSecond := w.mute(w.secondGateway().host)
+		w.locked(putBack)
+		healFirst()
+		w.expectNoCommit()
+		w.sleep(4 * time.Second)
+		healSecond()
+		w.awaitStatus(halted)
+	})
+}
+
+func TestTheLeaderWaitsForAGatewayThatAnotherOneNames(t *testing.T) {
+	tellOfALateGateway(t, func(w *world) func() {
+		w.sleep(time.Second)
+		return func() {}
+	})
+}
+
+func TestAGatewayThatKnowsOnlyAnEarlierLeaderEndsNoWait(t *testing.T) {
+	tellOfALateGateway(t, func(w *world) func() {
+		var start func()
+		w.locked(func() { start = w.powerOff(w.secondGateway()) })
+		w.sleep(5 * time.Second)
+		leader := w.leader()
+		heal := w.deafen(w.gateway().host)
+		w.locked(func() { leader.kill(false) })
+		w.sleep(5 * time.Second)
+		w.must(w.putPool("kept"), "making a pool")
+		return func() {
+			heal()
+			start()
+			w.sleep(3 * time.Second)
+		}
+	})
+}
