@@ -47,6 +47,10 @@ return would start time again and leave the rest only those 3 s, so time stays s
 `TestFleetCutOffLosesNothing` workers return over 4 s and nothing is lost. With 85% dead there is no grace and
 no delay.
 
+Those 3 s also followed when the silence ended only because new workers had come, as after a site's power cut. From version 7 they follow only a renewal of an overdue session. Once new workers are a tenth of
+all, the dead sessions then end after 6.5 s in place of 9.5 s (`TestNewWorkersEndAGraceAtOnce`). What is left is the rest of their leases. We did not let a single new worker end the grace,
+since one outside a partition would then cost the whole fleet its leases.
+
 The price: a fleet of 100 or more that really dies all at once is taken over up to 30 s late.
 
 ## Clock rates

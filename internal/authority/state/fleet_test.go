@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const fleetLease = 10 * time.Second
@@ -316,5 +317,40 @@ func TestAnErasureDoesNotWaitOutAGrace(t *testing.T) {
 	f.m.erasure = &pb.ErasureState{Index: f.m.index, BeganMs: f.m.clock.now.Milliseconds()}
 	if f.run(2 * secondCutAfter); f.m.Erasure().GetCut() == 0 {
 		t.Error("the second cut waits for service time, which stands still")
+	}
+}
+
+// A site has lost power, and its workers come back as new ones.
+func TestNewWorkersEndAGraceAtOnce(t *testing.T) {
+	f := startFleet(t, 1000, 10_000)
+	f.must(&pb.ClusterVersion{Version: version.V7})
+	silence(f.workers)
+	f.run(15 * time.Second)
+	f.join(120, 0)
+	if f.run(2 * tickEvery); f.m.Stats().InGrace {
+		t.Error("the grace goes on, though nobody has returned")
+	}
+	if took := f.until(func() bool { return f.m.Stats().Expired == 1000 }); took > 7*time.Second {
+		t.Errorf("the dead sessions ended after %v", took)
+	} else {
+		t.Log(took)
+	}
+}
+
+func TestNewWorkersDoNotEndAGraceWhileTheOthersReturn(t *testing.T) {
+	f := startFleet(t, 1000, 10_000)
+	f.must(&pb.ClusterVersion{Version: version.V7})
+	silence(f.workers)
+	f.run(15 * time.Second)
+	for _, w := range f.workers {
+		w.silent, w.renewAt = false, f.now+time.Duration(f.random.Int64N(int64(4*time.Second)))
+	}
+	f.run(tickEvery)
+	f.join(120, 0)
+	if f.run(2 * time.Second); !f.m.Stats().InGrace {
+		t.Error("the grace has ended")
+	}
+	if f.run(20 * time.Second); f.m.Stats().Expired != 0 {
+		t.Errorf("%+v", f.m.Stats())
 	}
 }

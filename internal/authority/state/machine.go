@@ -203,7 +203,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		m.applyCommands(commands)
 	case wire.KindTick:
 		if d, err := wire.ParseTick(e.Body); err == nil {
-			m.clock.tick(d, m.fleetIsSilent())
+			m.tickClock(d)
 			m.runSchedule(stepBudget)
 			m.timeNewBlocks()
 			m.cutIdle()

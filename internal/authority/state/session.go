@@ -294,6 +294,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 			m.noteBypass(s, m.clock.now-s.renewed)
 		}
 		s.number, s.renewed = r.GetNumber(), m.clock.now
+		m.noteReturn(s)
 		m.setOverdue(s, false)
 		m.setCalledUntil(s, 0)
 		if r.GetFlushing() && m.has(extendedRecalls) {

@@ -40,6 +40,7 @@ const (
 	boundedSurplus   applyRule = version.V6 // so are the other changes that the sessions of a key have not applied
 	extendedRecalls  applyRule = version.V4 // a holder that is still flushing gets longer to answer a recall
 	epochs           applyRule = version.V5 // a vouch begins an epoch, where the terms and tokens leapt and sessions went on
+	graceForReturns  applyRule = version.V7 // a grace period outlasts the silence only if a worker has returned
 	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark
 	markedTrims      applyRule = version.V6 // so does a trim of a stream that has grown since
 

@@ -29,9 +29,8 @@ type serviceClock struct {
 }
 
 func (c *serviceClock) tick(d time.Duration, silent bool) {
-	c.holdover = max(c.holdover-d, 0)
-	if silent {
-		c.holdover = graceHoldover
+	if c.holdover = max(c.holdover-d, 0); silent {
+		c.holdover = max(c.holdover, 1)
 	}
 	var spent time.Duration
 	if c.holdover > 0 {
@@ -42,6 +41,21 @@ func (c *serviceClock) tick(d time.Duration, silent bool) {
 	}
 	if c.now += d - spent; spent > 0 || d == wire.TickCap {
 		c.gap = c.now
+	}
+}
+
+// tickClock applies a leader's tick.
+func (m *Machine) tickClock(d time.Duration) {
+	silent := m.fleetIsSilent()
+	if m.clock.tick(d, silent); silent && !m.has(graceForReturns) {
+		m.clock.holdover = graceHoldover
+	}
+}
+
+// noteReturn precedes a renewal. New workers do not count, so a fleet that has started anew waits for no holdover.
+func (m *Machine) noteReturn(s *session) {
+	if s.overdue && m.fleetIsSilent() && m.has(graceForReturns) {
+		m.clock.holdover = graceHoldover
 	}
 }
 

@@ -1,0 +1,33 @@
+# A roll call after a reboot
+
+## Problem
+
+After a reboot of all servers, the first leader [waited 6 s](bugs/inquiry-ends-before-dead-links-time-out.md) for gateways and unlisted storage nodes, even if all had long answered. It could not know that, since the log does not list them,
+and a log that has gone back could not. In the simulation, the first append was confirmed 6.8 s after the servers were back. The target was 2 s.
+
+## What we chose
+
+From version 7, each mark that a gateway is given has a checksum of the addresses of all the leader's gateways. The new leader goes on after 1.25 s if:
+
+- every mark that a gateway shows has the checksum of the gateways that are linked now,
+- one of those marks is from the last leader in its log, and
+- the listed storage nodes have answered, as before.
+
+A gateway that was in touch until the reboot has seen every commit, or names the one that has. The first append is then confirmed within 2 s (`TestAppendsResumeSoonAfterARebootOnceEveryGatewayHasAnswered`).
+Without either of the first two conditions, a test beside that one loses a commit.
+
+| Option | Why not |
+| --- | --- |
+| List the gateways in the log or the data folder | The list goes back with the disks, and lacks a gateway that was added since |
+| Have silent links dial anew every 400 ms, and wait only for that | A slow server would get a handshake from every node at that rate. A gateway that is muted for 2 s would no longer be heard |
+| Count the 6 s from the server's start | The election may be the first moment at which the network works |
+| Count the gateways | One that was cut off long ago can stand in for one that is missing |
+| Send their addresses | A mark goes ahead of each result |
+| Let storage nodes end the wait | They save their marks once a second, so a gateway may know better |
+
+## What it does not do
+
+**A cluster with no gateway that outlives the reboot still waits 6 s.** Nothing there can show that none was added after the images, so the wait is all the evidence.
+
+One case is heard for 1.25 s that was heard for 6 s. All disks and records go back. Every gateway that answers was cut off from before the images until the reboot, under one leader. The node that knows better
+came only after that cut, and its connections are not reset. The cluster then halts when that node calls, as it does for any later one. Until then the servers hear just what they would after a plain power cut, so no shorter wait can cover it.
