@@ -1,8 +1,11 @@
 package nodesim
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // The ledger checks that each append is stored once. A server that took a cut for lost writes would wait for a vouch.
@@ -44,5 +47,26 @@ func TestACommitWaitsForBothDisksAtOnce(t *testing.T) {
 			quickest = min(quickest, w.observer.Now().Sub(began))
 		}
 		w.assert(sync <= quickest && quickest < 2*sync, "the quickest commit took %v", quickest)
+	})
+}
+
+func TestDisksThatGoBackByOneAppendGetItFromTheRecords(t *testing.T) {
+	tellWith(t, noGateway, func(w *world, d dice) {
+		c := w.cluster.connectTo(w.leader())
+		l := w.acquire(c, probeShard, time.Minute)
+		w.sleep(1020 * time.Millisecond)
+		putBack := w.imageServers(false)
+		b := w.send(d, l)
+		_, err := l.Flush(context.Background())
+		w.ledger.answered(b, err)
+		w.must(err, "appending")
+		w.locked(putBack)
+		ctx, cancel := clock.WithTimeout(context.Background(), w.observer, 20*time.Second)
+		defer cancel()
+		if info, err := c.Describe(ctx, probeShard); err == nil {
+			w.assert(info.Next == l.Next(), "the confirmed append is gone: %+v", info)
+		} else { // a tick made a second write
+			w.awaitStatus(lostWrites)
+		}
 	})
 }
