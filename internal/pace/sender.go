@@ -86,8 +86,9 @@ func (s *Sender) MaySend(now clock.Instant) (may bool, at clock.Instant) {
 }
 
 // isOverdue makes appends gather until the next answer. A door's word comes too late for a sudden overload, and a failed door has none.
+// Behind a large flight the packets are large already, and waiting would only empty the pipeline.
 func (s *Sender) isOverdue(now clock.Instant) bool {
-	return s.inFlight > 0 && now.Sub(s.movedAt) >= 2*s.distance+shortQueue
+	return s.inFlight > 0 && s.inFlight < mostFirst && now.Sub(s.movedAt) >= 2*s.distance+shortQueue
 }
 
 // expire forgets what the door said before the client fell idle.
