@@ -17,7 +17,7 @@ Read these first, in this order. [The architecture](../docs/internals/architectu
 | Storage scales out, while one Raft log stays the only authority | [storage-sets-authority](storage-sets-authority.md) | [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
 | A node deletes only what a committed entry allows | [deletion-gate](deletion-gate.md) | [archive-checks](archive-checks.md) |
 | Renewals have a path of their own, so load costs no lease | [renewal-path](renewal-path.md) | |
-| Overload slows the writers, and a late answer creates no work | [delay-creates-no-work](delay-creates-no-work.md) | [one-credit](one-credit.md) |
+| Overload slows the writers, and a late answer creates no work | [delay-creates-no-work](delay-creates-no-work.md) | [the-door-sets-the-pace](the-door-sets-the-pace.md) |
 | Packets cost more than events, so small appends go as datagrams | [append-datagrams](append-datagrams.md) | [packets](packets.md), [ten-milliseconds](ten-milliseconds.md) |
 | A slow node is treated as failed, but a distant one is not slow | [one-judge](one-judge.md) | [placement](placement.md) |
 | The real nodes are tested under random faults, in virtual time | [whole-node-simulation](whole-node-simulation.md) | [wider-search](wider-search.md), [audit-runs](measurements/audit-runs.md) |
@@ -190,9 +190,10 @@ The last column marks each entry whose design has been replaced since.
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
 | [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | |
 | [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | In part, by [one-credit](one-credit.md) |
-| [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | |
-| [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | The rule, by [draining-a-backlog](draining-a-backlog.md) |
-| [draining-a-backlog](draining-a-backlog.md) | Pacing that ends with its cause, and a crowd that stays at a door which is only full | |
+| [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | The window, by [the-door-sets-the-pace](the-door-sets-the-pace.md) |
+| [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | By [the-door-sets-the-pace](the-door-sets-the-pace.md) |
+| [draining-a-backlog](draining-a-backlog.md) | Pacing that ends with its cause, and a crowd that stays at a door which is only full | The pacing, by [the-door-sets-the-pace](the-door-sets-the-pace.md) |
+| [the-door-sets-the-pace](the-door-sets-the-pace.md) | A credit and a pause in every answer, in place of the client's own rules | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [placement](placement.md) | Zones' names, checked placement, the leader's home, and catching up at a distance | |
 | [round-trips](round-trips.md) | Dealing, windows and gathering at a distance, and the longest wait behind a slow gateway | |
