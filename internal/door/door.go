@@ -234,7 +234,9 @@ func (d *Door) onSecond(now int64) {
 		d.freeIfRevoked(c)
 		c.load.update()
 	}
-	d.load.taken.Add(d.bundler.Taken()) // which includes HTTP and gRPC
+	taken := d.bundler.Taken() // which includes HTTP and gRPC
+	d.upstream.OnSecond(float64(runtime.GOMAXPROCS(0)), taken, d.bundler.Pacing())
+	d.load.taken.Add(taken)
 	d.load.update()
 	d.upstream.SetLoad(d.load.rate)
 }

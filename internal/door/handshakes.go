@@ -21,8 +21,8 @@ const handshakeBurst = 50 * time.Millisecond
 
 // HandshakeShare keeps handshakes to their share. It has no clock or goroutine, so a simulation can run it.
 type HandshakeShare struct {
-	Cores     int
-	owed backlog
+	Cores int
+	owed  backlog
 }
 
 // Turns returns how many handshakes run at a time.

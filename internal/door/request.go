@@ -46,7 +46,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply upstream.Reply) {
 		if req.GetRenew() != nil {
 			d.upstream.Renewals.Add(from, req, reply)
 		} else {
-			d.upstream.Opens.Add(from, req, reply)
+			d.upstream.Open(from, req, reply)
 		}
 		return
 	case wire.KindCommands:

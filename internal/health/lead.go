@@ -42,6 +42,8 @@ type Place struct {
 	SaysReach    bool
 	// Doors counts those whose links to it work, and OldDoors those of them that have had the time to dial every server.
 	Doors, OldDoors int
+	// Overloaded says that a door has a queue because of its load. Any leader is then later than its peers.
+	Overloaded bool
 }
 
 // Follower is another voter, as the leader sees it.
@@ -111,7 +113,7 @@ var rules = [causes]struct {
 		func(l Leader, f Follower) bool { return l.Space == Full && f.Space == Roomy && f.KeepsUp }, time.Second, 0},
 	Slow: {"it is much slower than its peers",
 		func(l Leader, f Follower) bool {
-			return l.Slow && l.Late && f.Finds.Slow && f.noWorseThan(l) && f.Rating == Rating{} && !f.Busy
+			return l.Slow && l.Late && !l.Overloaded && f.Finds.Slow && f.noWorseThan(l) && f.Rating == Rating{} && !f.Busy
 		}, 0, longRest},
 	Misplaced: {"another server is in a preferred zone, or much nearer to the rest",
 		func(l Leader, f Follower) bool {

@@ -54,6 +54,7 @@ func TestTheLeadGoesOnlyToABetterServer(t *testing.T) {
 		"the best zone is full":       {Leader{Place: second}, wellPlaced(full, third), None, 0},
 		"the best zone is cut off":    {Leader{Place: second}, wellPlaced(lacking(1), third), None, 0},
 		"slow at home":                {Leader{Rating: slow}, wellPlaced(third, second), Slow, 3},
+		"only busy":                   {Leader{Rating: slow, Place: Place{Overloaded: true}}, wellPlaced(Place{}, Place{}), None, 0},
 		"far":                         {Leader{Rating: Rating{Far: true}}, wellPlaced(Place{}, Place{}), Misplaced, 2},
 		"far, as the operator wishes": {Leader{Rating: Rating{Far: true}}, wellPlaced(second, second), None, 0},
 		"every disk hangs":            {Leader{Broken: true, Synced: 1}, wellPlaced(roomy, roomy), None, 0},

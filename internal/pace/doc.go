@@ -5,5 +5,7 @@
 // them from the delays at its door, and a Sender obeys them. So a backlog waits in the clients, where it costs nothing and makes large
 // packets, and renewals find the way clear. See journal/the-door-sets-the-pace.md.
 //
+// Admission does the same for renewals and new workers.
+//
 // testdata/sender.txt has recorded cases of the Sender, for clients in other languages.
 package pace

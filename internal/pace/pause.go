@@ -62,12 +62,15 @@ func (g *Governor) Pause() time.Duration {
 	return min(max(g.ahead.pause, behindGain*(g.behind.queued()-longQueue)), wire.LongestPause)
 }
 
+// goldenStep is the golden ratio of the range of a uint16.
+const goldenStep = 40503
+
 // spread returns between half of a pause and all of it, evenly, so that a crowd does not come back at once.
 func (g *Governor) spread(pause time.Duration) time.Duration {
 	if pause == 0 {
 		return 0
 	}
-	g.phase += 40503 // the golden ratio of its range
+	g.phase += goldenStep
 	return max(pause-pause*time.Duration(g.phase)>>17, time.Microsecond)
 }
 

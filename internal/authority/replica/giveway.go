@@ -63,6 +63,7 @@ func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 		}
 	}
 	own.Doors, own.OldDoors = r.servedDoors()
+	own.Overloaded = r.hasOverloadedDoor()
 	places[r.cfg.ID] = own
 	return places
 }

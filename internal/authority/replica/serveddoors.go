@@ -22,11 +22,16 @@ type service struct {
 	deafUntil int64
 	until     atomic.Int64
 	old       atomic.Bool
+	// overloadedUntil is set while the door says that it has more load than it can pass on.
+	overloadedUntil atomic.Int64
 }
 
 func (s *service) noteProbe(p wire.LinkProbe, now int64) {
 	if s.deafUntil = 0; p.LastTrip == 0 {
 		s.deafUntil = now + silentBeats
+	}
+	if p.Overloaded {
+		s.overloadedUntil.Store(now + servedBeats)
 	}
 	s.noteArrival(now)
 }
@@ -51,6 +56,17 @@ func (r *Replica) servedDoors() (all, old int) {
 		}
 	}
 	return all, old
+}
+
+func (r *Replica) hasOverloadedDoor() bool {
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		if r.beats.Load() < l.service.overloadedUntil.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // gatewaysToTell leaves a follower's new gateways out of its status, since they may still be dialling the leader. It needs d.mu.

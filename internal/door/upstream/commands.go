@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
@@ -133,11 +134,12 @@ type commandBundle struct {
 	queue    *CommandQueue
 	commands []*command
 	size     int
+	sentAt   clock.Instant
 	answered atomic.Bool
 }
 
 func (q *CommandQueue) sendEntry() []*command {
-	b := &commandBundle{queue: q}
+	b := &commandBundle{queue: q, sentAt: q.upstream.cfg.Clock.Now()}
 	var requests []*pb.Request
 	for weight := 0; weight < BundleWeight && len(q.turns) > 0; {
 		c := q.pop()
@@ -177,7 +179,12 @@ func isPartial(b Bundle, results []byte) bool {
 
 // Answered implements Bundle. The first results free the entry's room, even if they are partial.
 func (b *commandBundle) Answered(responses []byte) (err error) {
-	if q := b.queue; !b.answered.Swap(true) {
+	q, u := b.queue, b.queue.upstream
+	renews := q == &u.Renewals.CommandQueue
+	if !b.answered.Swap(true) {
+		if renews {
+			u.admission.noteAnswer(u.cfg.Clock.Now().Sub(b.sentAt))
+		}
 		q.mu.Lock()
 		q.inFlight -= b.size
 		q.next()
@@ -189,9 +196,12 @@ func (b *commandBundle) Answered(responses []byte) (err error) {
 			err = fmt.Errorf("%w: too few responses for %d commands", wire.ErrGarbled, len(b.commands))
 			response = wire.Failure(pb.Code_CODE_UNAVAILABLE, "the leader's answer was cut short")
 		}
-		if !bytes.Equal(response, awaitsCommit) {
-			c.answer(response)
+		if bytes.Equal(response, awaitsCommit) {
+			continue
+		} else if renews && u.admission.slower.Load() {
+			response = putOff(response)
 		}
+		c.answer(response)
 	}
 	return err
 }

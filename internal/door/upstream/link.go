@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -102,7 +103,7 @@ func (l *link) onBeat() {
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load()}
+	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load(), Overloaded: u.Overloaded() && u.cfg.Net.Versions().Current() >= version.V7}
 	if l.bundlesSilent.Load() <= quietBeats {
 		probe.LastTrip = time.Duration(l.lastTrip.Load())
 	}

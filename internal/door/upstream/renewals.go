@@ -87,6 +87,7 @@ func (q *RenewalQueue) place(from any, came way, req *pb.Request, reply Reply) {
 		reply(wire.Failure(pb.Code_CODE_INVALID, "a renewal is at most %d bytes, and this one has %d", MaxRenewalBytes, size))
 		return
 	}
+	q.upstream.admission.renewals.Add(1)
 	who := renewer{req.GetKeyId(), renewal.GetSession().GetSecret(), renewal.GetSession().GetOpened(), came}
 	if old := q.waiting[who]; old != nil {
 		if renewal.GetNumber() >= old.request.GetRenew().GetNumber() {

@@ -59,9 +59,12 @@ type Reply func(response []byte)
 // Applying a bundle twice changes nothing.
 type Upstream struct {
 	Renewals *RenewalQueue
-	// Opens takes the commands that open and close sessions, and Commands all others.
-	Opens, Commands *CommandQueue
-	Queries         *Queries
+	// Commands takes all others but those for Open.
+	Commands *CommandQueue
+	Queries  *Queries
+
+	opens     *CommandQueue
+	admission admission
 
 	cfg      Config
 	events   Events
@@ -112,7 +115,7 @@ func New(ctx context.Context, cfg Config) *Upstream {
 	u := &Upstream{cfg: cfg, ctx: ctx}
 	u.epochs.Store(new(epoch.Chain))
 	u.Renewals = newRenewalQueue(u)
-	u.Opens, u.Commands = newCommandQueue(u, wire.KindRenewals), newCommandQueue(u, wire.KindCommands)
+	u.opens, u.Commands = newCommandQueue(u, wire.KindRenewals), newCommandQueue(u, wire.KindCommands)
 	u.Queries = &Queries{upstream: u, pending: map[uint64]*query{}}
 	return u
 }
@@ -195,6 +198,7 @@ func (u *Upstream) onTopology(l *link, t *pb.Topology) {
 		u.barredKeys.Store(&t.BarredKeys)
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.sentTo, u.term = l, l, t.GetTerm()
+			u.admission.newLeader()
 			for _, s := range u.inFlight {
 				u.stage(s.entry)
 			}

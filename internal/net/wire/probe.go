@@ -63,10 +63,17 @@ type LinkProbe struct {
 	LastTrip time.Duration
 	// Load is how many bytes of appends the door takes a second.
 	Load uint64
+	// Overloaded, from version 7, says that the door has a queue because of its load. It is coded in the top bit of Load.
+	Overloaded bool
 }
+
+const overloadedBit = 1 << 63
 
 // AppendTo appends the body of the probe, or of its answer.
 func (p LinkProbe) AppendTo(b []byte) []byte {
+	if p.Overloaded {
+		p.Load |= overloadedBit
+	}
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(p.SentAt)), uint64(p.LastTrip)), p.Load)
 }
 
@@ -75,5 +82,6 @@ func ParseLinkProbe(body []byte) (LinkProbe, bool) {
 	if len(body) < 24 {
 		return LinkProbe{}, false
 	}
-	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), le.Uint64(body[16:])}, true
+	load := le.Uint64(body[16:])
+	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), load &^ overloadedBit, load >= overloadedBit}, true
 }

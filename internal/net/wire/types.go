@@ -90,3 +90,6 @@ func checkBatch(cursor, events, total int) error {
 	}
 	return nil
 }
+
+// LongestPostponement is the longest that a client waits out a refusal's RetryAfterMs without asking again.
+const LongestPostponement = 30 * time.Second

@@ -39,7 +39,7 @@ type door struct {
 
 func (w *world) newDoor(addr string, p *process, s *server) {
 	d := &door{process: p, addr: addr, server: s, sessions: map[wire.Secret]*conn{}}
-	d.upstream = upstream.New(context.Background(), upstream.Config{Clock: p, Submit: d.submit})
+	d.upstream = upstream.New(context.Background(), upstream.Config{Clock: p, Submit: d.submit, Logger: w.logger.With("door", addr)})
 	d.bundler = bundler.New(context.Background(), bundler.Config{Upstream: d.upstream, Clock: p, Go: p.resume})
 	d.intake, d.pathIntake = d.bundler.NewIntake(connOutlet{}), d.bundler.NewIntake(pathOutlet{d})
 	d.listed = w.serverAddrs
@@ -52,7 +52,10 @@ func (w *world) newDoor(addr string, p *process, s *server) {
 
 func (d *door) onBeat() {
 	d.beats++
-	d.upstream.OnBeat(d.beats)
+	d.bundler.OnBeat()
+	if d.upstream.OnBeat(d.beats); d.beats%int64(time.Second/beat) == 0 {
+		d.upstream.OnSecond(float64(d.machine.cores)/float64(d.config.Scale), d.bundler.Taken(), d.bundler.Pacing())
+	}
 	for _, l := range d.links {
 		l.probe()
 	}
@@ -157,7 +160,7 @@ func (d *door) route(c *conn, id uint64, r *pb.Request) {
 	case r.GetRenew() != nil:
 		d.upstream.Renewals.Add(c, r, reply)
 	case lane == wire.KindRenewals:
-		d.upstream.Opens.Add(c, r, reply)
+		d.upstream.Open(c, r, reply)
 	case lane == wire.KindCommands:
 		d.upstream.Commands.Add(c, r, reply)
 	default:

@@ -18,8 +18,9 @@ const beat = wire.Beat
 
 // A link has both ends' state.
 type link struct {
-	door   *door
-	server *server
+	overloaded bool // as the server has heard
+	door       *door
+	server     *server
 	// Renewals have the second of each pair.
 	up, down [2]*pipe
 
@@ -81,7 +82,9 @@ func (l *link) probe() {
 	if inTouch, _ := upstream.TouchAfter(l.silent); inTouch {
 		trip = l.lastTrip
 	}
+	overloaded := d.upstream.Overloaded()
 	l.up[0].send(0, func() {
+		l.overloaded = overloaded
 		if l.heard(); trip > 0 {
 			l.delay = trip
 		}

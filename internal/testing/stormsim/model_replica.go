@@ -197,6 +197,8 @@ func (s *server) onBeat() {
 			ofFollowers = append(ofFollowers, &l.meter)
 		}
 	}
+	overloaded := slices.ContainsFunc(s.links, func(l *link) bool { return l.overloaded && !l.doorEnded })
+	s.core.SetPlaces(map[uint64]health.Place{s.id: {Overloaded: overloaded}}, false)
 	health.Compare(ofGateways)
 	health.Compare(ofFollowers)
 	for _, l := range s.links {

@@ -1,0 +1,89 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+const soon = 5 * time.Millisecond
+
+func (a *Admission) pass(seconds int, l Load) {
+	for range seconds {
+		a.OnSecond(l)
+	}
+}
+
+func TestWorkersWaitOnlyForAQueueThatRenewalsMake(t *testing.T) {
+	for name, c := range map[string]struct {
+		Load
+		waits bool
+	}{
+		"many renewals and no queue":      {Load{Cores: 1, Renewals: 5000, Quickest: soon}, false},
+		"many renewals, and pauses":       {Load{Cores: 1, Renewals: 5000, Quickest: soon, Pacing: true}, true},
+		"many renewals that wait":         {Load{Cores: 1, Renewals: 5000, Quickest: longQueue + 2*soon}, true},
+		"an overload of appends":          {Load{Cores: 1, Renewals: 5000, Quickest: soon, Pacing: true, AppendBytes: 50 << 20}, false},
+		"a start on large doors":          {Load{Cores: 8, Renewals: 3000, Quickest: 500 * time.Millisecond, Pacing: true}, false},
+		"a leader that renewals fill":     {Load{Cores: 8, Renewals: 3000, Quickest: 2 * time.Second}, true},
+		"a small fleet, and a slow disk":  {Load{Cores: 1, Renewals: 20, Quickest: 2 * time.Second}, false},
+		"an outage, in which none is due": {Load{Cores: 1, Renewals: 5000}, false},
+	} {
+		var a Admission
+		a.OnSecond(Load{Cores: c.Cores, Quickest: soon})
+		if a.OnSecond(c.Load); a.Admit() > 0 != c.waits || a.Slower() != c.waits {
+			t.Errorf("with %s, a worker waits for %v", name, a.Admit())
+		}
+	}
+}
+
+func TestADoorReopensSlowlyAndItsWaitingWorkersAskSeldom(t *testing.T) {
+	const renewals, waiting = 2000, 2500
+	var a Admission
+	full, calm := Load{Cores: 1, Renewals: renewals, Quickest: soon, Pacing: true}, Load{Cores: 1, Renewals: renewals, Quickest: soon}
+	asksAt := map[int]int{0: waiting}
+	second := func(now int, l Load) (asked, admitted int) {
+		a.OnSecond(l)
+		for range asksAt[now] {
+			if wait := a.Admit(); wait == 0 {
+				admitted++
+			} else {
+				asksAt[now+int(wait.Round(time.Second).Seconds())]++
+			}
+		}
+		return asksAt[now], admitted
+	}
+	var lately, all int
+	for now := range 100 {
+		asked, admitted := second(now, full)
+		if all += admitted; now >= 50 {
+			lately += asked
+		}
+	}
+	if all > 0 || lately/50 > 2*renewals/renewalsForAWorker {
+		t.Errorf("a full door has admitted %d, and is asked %d times a second", all, lately/50)
+	}
+	for now := 100; now < 100+waryFor; now++ {
+		_, admitted := second(now, calm)
+		if all += admitted; admitted > renewals/renewalsForAWorker || admitted > 0 && now < 100+closedFor-1 {
+			t.Fatalf("%d s after its queue, a door admits %d", now-100, admitted)
+		}
+	}
+	if all != waiting || a.Admit() > 0 {
+		t.Errorf("%d of %d workers were admitted in the end", all, waiting)
+	}
+}
+
+func TestAQueueIsPutDownToLoadOnlyIfMoreWorkIsDone(t *testing.T) {
+	const usual = 50 << 20
+	for paced, want := range map[uint64]bool{usual / 2: false, usual: false, 2 * usual: true} {
+		var a Admission
+		a.pass(60, Load{Cores: 8, AppendBytes: usual})
+		for second := range 600 {
+			if a.OnSecond(Load{Cores: 8, AppendBytes: paced, Pacing: second%5 != 4}); a.Overloaded() != want {
+				t.Fatalf("after %d s of pauses at %d bytes a second, the door is overloaded: %v", second, paced, !want)
+			}
+		}
+		if a.pass(usualSeconds, Load{Cores: 8, AppendBytes: usual}); a.Overloaded() {
+			t.Error("an overload never ends")
+		}
+	}
+}
