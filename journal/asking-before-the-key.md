@@ -1,67 +1,61 @@
-# Asking what is revoked before the key is sent
+# Learning what is revoked, with one handshake
 
 ## The problem
 
-A new client asked its addresses which certificates are revoked, and went on after 2 s whatever it had heard. In a stampede [at least 87% heard nothing](bugs/client-sends-its-key-unchecked-in-a-stampede.md). It must wait instead.
-But a fleet must still start, and one dead or paused door must not keep a client out.
+A new client must not send its key to a revoked node. It [asked most of its addresses over TLS](replaced/asking-over-tls.md), connected to one of them to learn the doors, and then moved to its own. It also raced any door that was slow to
+answer. In a stampede that was a dozen dials, and 40,000 workers took 43 to 58 s. A failed lookup or a bad certificate counted as proof that no door was there, and a client with two addresses could not start while one was silent.
+
+## The designs
+
+The enemy is a revoked node that has its certificate, the old secrets and the old state, with every key's hash.
+
+| Design | What the revoked node can do | Verdict |
+| --- | --- | --- |
+| Prove the key by a MAC under its hash, bound to the channel | Make any key's proof, since it has the hashes. So could whoever has a backup | Refused |
+| The same as SCRAM does it | Work the key out from one proof and the hash | Refused |
+| Sign the channel with a key pair that comes from the key | Neither learn nor relay the key. But it is still given events, and can confirm appends and leases falsely | Refused. Old keys have no public half, and gRPC shows Python no channel |
+| A certificate of good standing that the servers renew, shown in the handshake | Replay one until it expires, which rests on the client's clock. Two removed servers can sign their own | Refused |
+| A bulletin that is signed once and cached | Replay one from before the revocation, in a sound door's name | Refused |
+| A bulletin that is signed over the client's nonce, by datagram | Leave itself out of its own. One that it relays names it | Not built, see below |
+| **The same over plain TCP, on the door's port** | The same | Chosen |
+
+No design lets a client judge a node by that node's word alone, so it still needs several answers. What changed is their price.
+
+**TCP or datagrams.** By the simulation's costs a bulletin takes a door 320 µs over TCP, and would take 76 µs by datagram. We had meant to use datagrams. But a client cannot tell blocked UDP from a door that drops a stampede's packets, so it must either
+turn to TCP when the doors are busiest, or make every client without UDP wait for seconds. Three of the four clients have no UDP, a chain of certificates and a long list of doors need several packets, and a false sender would get them. TCP is one way for all.
+
+An address that gives no bulletin which passes is asked over TLS, for the same text. That covers proxies that end TLS, and callers with a check of their own. Python and TypeScript also do so for a certificate that has an intermediate, since they have no
+check of a chain outside a handshake. Python's own library cannot check a signature, so the client now needs `cryptography`. Asking only over TLS would have cost the doors two more handshakes for each Python worker.
 
 ## The rule
 
-A client needs the answers of most of its addresses, or three. It does with fewer, though never with none, only if all the rest are absent.
+A client needs the answers of most of its addresses, or three, as before. Two things are new.
 
-| A question fails | The address is | Why |
+- **Only a refused connection shows that no door is there.** Without that exception, a cluster of one server and a gateway would let nobody in while the gateway is down, and the commands would fail in an outage.
+- **A door that an answer lists can stand in for a silent address.** It must be another node of the same cluster, hear a leader, and not be called revoked. A lone revoked node can list only itself, or doors that name it. A thief with *two* revoked keys
+  can now pass while the sound addresses are silent for 0.5 s, where he needed two addresses before. That is the price of starting with one of two addresses, and the manual says it.
+
+Go's rule is the pure `dial.Inquiry`, and its first connection is `dial.Race`. The simulation runs both, and its copy of them is gone.
+
+## Not racing a busy door
+
+The kernel of a paused door accepts connections too, so "never race a door that has accepted" would cost 10 s at each paused one. Instead a door whose handshake must wait sends the first byte of its answer ahead. That is always 22, so no client or proxy needs
+to know. With no byte, a client dials on after 0.6 s, and also dials the same address again, which gets it past a load balancer's hung door.
+
+That was not enough. The byte is late too when the door, or the client's own process, is short of CPU.
+
+| 40,000 simulated workers start in the same instant, on eight cores of nodes | Seconds | Dials |
 | --- | --- | --- |
-| With a refused connection, an unknown name or a bad certificate | Absent | No door of the cluster is there |
-| In any other way, or by silence | Unknown, and asked again | A sound door may be there, and know of a revocation |
+| Asking over TLS | 63 to 69 | |
+| Bulletins, and the early byte | 16.0 | 411,000 |
+| Also a bulletin says how large the crowd is, a question that is under way is repeated later, and a handshake may wait 6 s in place of 3 | 12.4 | 207,000 |
 
-Only Go still looks for the TLS alert "internal error", with which a crowded door drops a handshake. It decides whether `Dial` gives up after 20 s, and not whether the key is sent.
+On four busy real cores, 6,000 workers took 59 s with the second row's rules, and held 21,000 connections at one time. Go runs timers before the goroutines that have answers to read. So a client now
+yields once when a timer fires, and lets no timer count while that takes 10 ms. With that and the third row, 5,000 workers made 4.8 connections each, of which three were bulletins and one was a standby. We did not measure these changes apart.
 
-## The fallback that we deleted
-
-At first, up to half of the addresses could be left out as unknown after 5 s, so that a client with two addresses got past a paused door. We had guessed that a door which is silent for so long is dead or paused, and that this made it safe to leave out.
-But a starved door is silent for longer, as the runs below showed, and a paused one knows of revocations too. Beside a revoked node, all four clients sent it requests when the other door was silent for 8 s or hung up, and also when a third address was absent.
-
-| Option | Verdict |
-| --- | --- |
-| Wait longer than 5 s | Not built. The client sees the same whether the one answer is a sound door's or a revoked node's, so any limit leaves the hole |
-| Keep the fallback for two answers or more | Not built. It keeps the timer and the third kind of failure, and trusts two revoked nodes beside two starved doors |
-| **Delete it** | No time enters the decision, and three clients no longer tell crowded doors from silent ones |
-
-**The cost is that a client with two addresses cannot start while one is silent.** A machine that is switched off is usually silent, and a proxy that hangs up for a dead door counts the same. Nor can a client start with one silent and one absent address
-of three, or with two of four down if either is silent. All of these started after 5 s. Running clients do not ask, and are not affected. The manual says to give three addresses.
-
-One answer is still trusted if all other addresses are absent, and a failed lookup of a name counts as absent even if the resolver is only down. That is within the assumption that some door which knows of a revocation answers.
-
-## Waiting must not create work
-
-Three servers and the clients shared four cores, and all clients dialled at once. Each closed when it was let in, and called `Dial` again if that failed. These are single runs on a busy machine.
-
-| | 5,000 clients | 16,000 clients |
-| --- | --- | --- |
-| 0.6.0, which fails open | 12.6 s, 6.4 dials each | 84 s, 27 dials each |
-| Pauses that double up to 4 s, and `Dial` fails after 10 s of silence | 17.9 s, 7.0 dials each | No process of 2,000 had finished after 130 s, and we stopped it |
-| **A random pause of up to the whole wait so far** | | 103 s, 14 dials each, and no `Dial` failed |
-
-We had guessed that a dropped handshake costs too little to matter. But each has its sockets and its key share, and a failed `Dial` forgot its answers and its backoff. Any fixed limit on the pause fails at some size of fleet, so
-the pause grows with the wait, up to a minute. Go's `Dial` now also waits for crowded doors when it makes its real connection.
-
-**40,000 clients on those four cores did not start.** After 420 s, at most 11 of each 2,000 were in. That set-up was also past its limits, with 20,000 files for each server, one address's ports for all clients, and a build beside it, and 0.6.0 was not run in it.
-But it shows a loop that remains. The doors were too starved to say that they were crowded, so `Dial` gave up after 20 s of silence, about six times for each client, and each new call began with short pauses.
-Waiting through silence for as long as the context lasts would end that. It is untried, and a `Dial` with no deadline would then wait for ever.
-
-One more address is asked after each 0.5 s of silence, where it was 0.1 s. At crowded doors that question stands so far behind the others that the client has hung up before its turn. A paused door thus costs a start 0.5 s, if the others are enough.
-
-## Names with several addresses
-
-Java asked only a name's first address, and TypeScript always began there. With two names whose first addresses were down, Java never connected, and neither did TypeScript if they hung. Both now take the addresses in turn, and Java goes on to the next if one takes no connection.
-If every name's first address hangs, a start still takes 10 to 14 s, against 5 s in 0.6.0. Only Python races the handshakes of one name.
-
-## Python
-
-gRPC shows no certificate and dials again by itself, so a look at the certificate proves nothing of the next connection. Once anything is revoked, its channels trust only the certificates that the client has seen in handshakes of its own, and not the CA.
-Behind a balancer that goes round its doors in turn, the look and gRPC might never meet the same door. So a failed handshake makes the client look at twice as many connections as it knows certificates, and at most 64.
-The first revocation makes each Python client connect again once, within the 30 s in which it hears of it. Relaying all bytes through Python was the other way, and costs every event.
+Only Go looks at the early byte. The other three choose their first door by the bulletin, but then make their usual connections: two to their door, and a standby.
+A Go client that has no zone, and whose first door is over 1 ms away, still times the others and may move.
 
 ## Tests
 
-`NoKeyIsSentBeforeTheRevocationsAreKnown`, `ARevokedNodeGetsNoKey` and `ABalancerWithManyDoorsServesAfterARevocation` in `clients/conformance`, and `TestTooFewAnswersDoOnlyIfTheOtherAddressesAreAbsent`. Only the Go client was measured in a stampede.
+`ANewClientGoesBySignedBulletins`, `NoKeyIsSentBeforeTheRevocationsAreKnown` and `ARevokedNodeGetsNoKey` in `clients/conformance`. `TestTheKeyWaitsForEnoughAnswers` and `TestANewClientMakesOneHandshake` in `dial`.

@@ -567,3 +567,14 @@ Nobody but its author has checked this change yet.
 | `TestPushBackResendsInOrderWithASmallerWindow`, the tests of stopped sets and of credit in `holder` | They send the frames that a door now sends. One batch goes after a refusal, in place of half |
 | `TestAnAppendThatWasOvertakenIsSentAgain`, `TestABacklogIsNotBegunOnThePath`, the simulation's `TestBatchesInFlightAreSettledExactly` | The same checks. Their appends are closer together or farther apart, since those behind an overdue answer now gather |
 | `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | Credit is now small at first, and comes back with use |
+
+## Bulletins and the handshakes' share
+
+Nobody but their author has checked these yet.
+
+| Test | Now |
+| --- | --- |
+| `TestTooFewAnswersDoOnlyIfTheOtherAddressesAreAbsent` | `TestTheKeyWaitsForEnoughAnswers` has all its cases, and goes on to the handshake |
+| `TestHandshakesLeaveAnOverloadedVoterMostOfItsCores` and `TestHandshakesRestWhileTheProcessIsShortOfCPU` | `TestHandshakesGetTheirShareOfAnyNumberOfCores`. An overloaded server's handshakes had a sixteenth of its cores, and now have the usual quarter |
+| `TestAHandshakeThatHasWaitedTooLongIsDropped` | `TestAHandshakeThatWaitsSaysSoAndIsDroppedInTime` |
+| `TestKnownBugANewClientDialsAHungBalancerOnlyOnce` | `TestANewClientDialsAHungBalancerAgain` |

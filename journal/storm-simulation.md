@@ -18,8 +18,8 @@ The client's sending is to be rebuilt, and that work needs a test which shows th
 The real parts are `holder.Core`, `driver.Doors`, `dial.Finder`, the whole `Bundler`, the door's queues of renewals and commands, `HandshakePace`, `lanes`, `consensus.Core` with its log and
 `health`, and `state.Machine`. For that, the choice of doors was taken out of the driver, a `Finder` can be seeded, and the bundler and the upstream each got one hook. No behaviour changed.
 
-Each model is a file `model_*.go`, whose first comment says what it leaves out. The only whole algorithm that is copied is a new client's first dials, in `model_client_start.go`. That changed
-twice while the simulation was written, so the rebuild should make it pure.
+Each model is a file `model_*.go`, whose first comment says what it leaves out. A new client's first dials were once copied there, and are
+[now pure](asking-before-the-key.md).
 
 ## The costs
 

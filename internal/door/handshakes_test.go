@@ -1,7 +1,6 @@
 package door
 
 import (
-	"context"
 	"io"
 	"net"
 	"sync"
@@ -13,12 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
-
-type fakeVoter struct{}
-
-func (fakeVoter) InReadersTurn(_ context.Context, _ any, work func() error) error { return work() }
-func (fakeVoter) KeepPassSecret([]byte)                                           {}
-func (fakeVoter) Whole() error                                                    { return nil }
 
 func TestHandshakesGetTheirShareOfAnyNumberOfCores(t *testing.T) {
 	const each, lasts = time.Millisecond, 4 * time.Second

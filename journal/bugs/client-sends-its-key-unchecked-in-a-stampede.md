@@ -15,7 +15,7 @@ A client went on after 2 s, whatever it had heard. It also refused to ask a node
 
 ## Fix
 
-[It waits](../asking-before-the-key.md), in all four languages, and asks any node that the CA has signed.
+[It waits](../replaced/asking-over-tls.md), in all four languages, and asks any node that the CA has signed.
 The first fix still trusted one answer of two after 5 s, so a revoked node beside a paused door got the key. That fallback is deleted.
 
 ## Test

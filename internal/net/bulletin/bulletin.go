@@ -21,10 +21,12 @@ import (
 )
 
 const (
-	// MaxRequest and MaxAnswer bound what either end reads.
-	MaxRequest, MaxAnswer = 1 << 10, 256 << 10
+	// MaxRequest bounds what a door reads.
+	MaxRequest = 1 << 10
+	// MaxAnswer bounds what a client reads.
+	MaxAnswer = 256 << 10
 
-	// Header, with any value, asks for the unsigned text of a bulletin at /revoked, over TLS.
+	// Header asks for the unsigned text of a bulletin at /revoked, over TLS. Any value will do.
 	Header = "Driftproof-Bulletin"
 
 	requestHead = "GET /bulletin/"
