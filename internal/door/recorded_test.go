@@ -82,14 +82,14 @@ func stepsToRecord() (steps []string) {
 	var inFlight []int
 	var now clock.Instant
 	random := rand.New(rand.NewPCG(1, 2))
-	s.Welcomed(2000)
+	s.Welcomed(40_000)
 	s.Measured(5 * time.Millisecond)
 	for range 600 {
 		longest := []time.Duration{time.Millisecond, time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond, 3 * time.Second}[random.IntN(5)]
 		now = now.Add(time.Duration(1+random.Int64N(longest.Microseconds())) * time.Microsecond)
-		us, cost := time.Duration(now).Microseconds(), 1+random.IntN(2500)
+		us, cost := time.Duration(now).Microseconds(), 1+random.IntN(50_000)
 		if len(inFlight) > 0 && random.IntN(5) < 2 {
-			c := wire.Credit{Bytes: random.IntN(6000), Pause: time.Duration(max(random.IntN(60)-40, 0)) * time.Millisecond}
+			c := wire.Credit{Bytes: random.IntN(150_000), Pause: time.Duration(max(random.IntN(60)-40, 0)) * time.Millisecond}
 			s.Granted(c, now)
 			s.Landed(inFlight[0], now)
 			steps, inFlight = append(steps, fmt.Sprint(us, " answered ", inFlight[0], c.Bytes, c.Pause.Microseconds())), inFlight[1:]

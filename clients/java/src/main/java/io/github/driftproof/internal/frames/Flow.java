@@ -12,6 +12,9 @@ public final class Flow {
   /** An answer is overdue once it has taken this much longer than distance explains. */
   private static final double SHORT_QUEUE = 0.02;
 
+  /** Behind so much, waiting for an overdue answer would only empty the pipeline. */
+  private static final int LARGE_FLIGHT = 64 << 10;
+
   private static final double LEAST_AFTER_REFUSAL = 0.008;
 
   /** This is null until the door has answered. */
@@ -48,7 +51,7 @@ public final class Flow {
     if (unanswered == 0) {
       return rest(now) > 0 ? 0 : Math.max(credit, 1);
     }
-    boolean overdue = now - movedAt >= 2 * distance + SHORT_QUEUE;
+    boolean overdue = unanswered < LARGE_FLIGHT && now - movedAt >= 2 * distance + SHORT_QUEUE;
     return overdue || awaitsAnswer() ? 0 : Math.max(credit - unanswered, 0);
   }
 

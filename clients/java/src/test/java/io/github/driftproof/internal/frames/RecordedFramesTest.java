@@ -167,7 +167,7 @@ class RecordedFramesTest {
       if (step[1].equals("answered")) {
         double pause = Long.parseLong(step[4]) / 1e6;
         flow.answered(cost, new Credit(0, Integer.parseInt(step[3]), 0, pause), now);
-      } else if (flow.room(2000, 0.005, now) > 0) {
+      } else if (flow.room(40_000, 0.005, now) > 0) {
         assertEquals("sent", step[1], each.toString());
         flow.sent(cost, now);
       } else {
