@@ -108,7 +108,7 @@ func (m *merger) pass() (bool, error) {
 		if m.repairer.Suspects(group...) {
 			continue
 		}
-		whole := group.Joined(m.level + 1)
+		whole := m.wholeOf(group)
 		if waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now()); !m.hasTime() {
 			continue
 		}

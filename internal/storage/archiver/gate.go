@@ -38,7 +38,12 @@ type successors map[run.Info]error
 func (ar *Archiver) checkSuccessor(ctx context.Context, name string, checked successors) error {
 	info, _ := ar.ParseObject(name)
 	a, covered := ar.Committed().Next(info.After)
-	if !covered || info.Events == 0 || a.Events == 0 || name != ar.ObjectName(info) && ar.holdsLocally(info) {
+	if !covered || a.Events == 0 || name != ar.ObjectName(info) && (info.Events == 0 || ar.holdsLocally(info)) {
+		return nil
+	} else if info.Events == 0 { // if the successor is lost, this name may be all that shows the objects before it to be of this history
+		if err := ar.Find(ctx, a.Info); err != nil && !isProbe(info) {
+			return unsound(err)
+		}
 		return nil
 	}
 	if _, seen := checked[a.Info]; !seen {

@@ -72,6 +72,12 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	for _, r := range slices.Concat(committed, l.Runs) {
 		digests[r.After], digests[r.Through] = r.AfterDigest, r.Digest
 	}
+	var empty []run.Info
+	if len(objects) > 0 {
+		if empty, err = s.emptyObjects(ctx); err != nil {
+			return false, err
+		}
+	}
 	chosen := map[run.Info]archiver.Listed{}
 	from := outsider{fetch: func(r catalog.Run, dst io.Writer) error {
 		_, err := io.Copy(dst, io.NewSectionReader(chosen[r.Info].Bytes, 0, r.Bytes))
@@ -82,6 +88,11 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	var unproven error
 	for _, o := range objects {
 		r := catalog.Run{Info: o.Run}
+		for _, e := range empty { // it is not taken, but its name leads from one cut to another
+			if end, known := digests[e.Through]; known && end == e.Digest {
+				digests[e.After] = e.AfterDigest
+			}
+		}
 		if start, known := digests[r.After]; known && start != r.AfterDigest || from.runs.Reach(r.After) >= r.Through {
 			continue
 		}
@@ -94,6 +105,20 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	}
 	took, err = s.takeRuns(ctx, from)
 	return took, cmp.Or(err, unproven)
+}
+
+// emptyObjects returns the runs with no events that the archive has and the ledger does not name, the latest first.
+func (s *Node) emptyObjects(ctx context.Context) (empty []run.Info, _ error) {
+	names, err := s.Archiver.List(ctx)
+	for _, name := range names {
+		if info, ours := s.Archiver.ParseObject(name); ours && info.Events == 0 && info.Digest != 0 {
+			if a, _ := s.Archiver.Committed().Next(info.After); a.Info != info {
+				empty = append(empty, info)
+			}
+		}
+	}
+	slices.SortFunc(empty, func(a, b run.Info) int { return cmp.Compare(b.Through, a.Through) })
+	return empty, err
 }
 
 // fillsHoles reports whether an object is of this history as far as the node needs it. SurveyAbandoned then finds those events.
