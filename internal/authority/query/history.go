@@ -80,13 +80,21 @@ func (a Call) findEvents(ctx context.Context, s stream, subject string, from, en
 
 // search returns the first number from first on, and below end, whose event is not early, or else end.
 func (a Call) search(ctx context.Context, s stream, first, end wire.Seq, early func(storage.Event) bool) (wire.Seq, error) {
+	return a.searchWith(ctx, s, first, end, guesser{probes: mostGuesses}, early)
+}
+
+func (a Call) searchWith(ctx context.Context, s stream, first, end wire.Seq, guess guesser, early func(storage.Event) bool) (wire.Seq, error) {
 	for first < end {
-		middle := first + (end-first)/2
+		middle := guess.next(first, end)
 		e, found, err := a.firstHeld(ctx, s, middle, end)
+		isEarly := found && early(e)
+		if found {
+			guess.note(e, isEarly)
+		}
 		switch {
 		case err != nil:
 			return 0, err
-		case found && early(e):
+		case isEarly:
 			first = e.Seq + 1
 		case (!found || e.Seq > middle) && a.firstKept(s.id) > middle: // a trim has overtaken the search
 			first = middle + 1

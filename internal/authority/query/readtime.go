@@ -37,7 +37,8 @@ func (a Call) seekTime(s stream, since int64) (wire.Seq, error) {
 	for len(stretches) > 0 && from < s.end {
 		var end scanEnd
 		if err := a.InTurn(responseRead, func(ctx context.Context) (err error) {
-			if from, err = a.passEarly(ctx, s, from, since, stretches[0]); err == nil {
+			var found bool
+			if from, found, err = a.passEarly(ctx, s, from, since, stretches[0]); err == nil && !found {
 				from, end, err = a.scanLabels(ctx, s, from, since, stretches[0].Through)
 			}
 			return err
@@ -56,14 +57,20 @@ func (a Call) seekTime(s stream, since int64) (wire.Seq, error) {
 	return s.end, nil
 }
 
-// passEarly bisects for a number below which all events are too early. Those before the stretch are known to be.
-func (a Call) passEarly(ctx context.Context, s stream, first wire.Seq, since int64, in state.Stretch) (wire.Seq, error) {
+// passEarly searches for a number below which all events are too early. Those before the stretch are known to be.
+// found says that it has seen the event with that number, which is late enough.
+func (a Call) passEarly(ctx context.Context, s stream, first wire.Seq, since int64, in state.Stretch) (_ wire.Seq, found bool, _ error) {
 	if !in.Known && in.After <= state.Origin {
-		return first, nil
+		return first, false, nil
 	}
-	return a.search(ctx, s, first, s.end, func(e storage.Event) bool {
+	var late wire.Seq
+	first, err := a.searchWith(ctx, s, first, s.end, guesser{unixMilli: since - in.Disorder}, func(e storage.Event) bool {
+		if e.UnixMilli >= since {
+			late = e.Seq
+		}
 		return e.Index <= in.After || in.Known && e.Index <= in.Through && e.UnixMilli < since-in.Disorder
 	})
+	return first, first == late, err
 }
 
 // scanEnd says why a scan stopped.
