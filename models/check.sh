@@ -128,6 +128,11 @@ for flaw in ONLY_COMMITTED COMMITS_ANY ONLY_FIRST ONLY_LISTED; do
   expect unsafe stray FLAW=$flaw
 done
 
+expect safe locator FLAW=NONE
+for flaw in ASK_FIRST NO_ASKING NO_LEDGER LIST_FIRST BY_EXTENT; do
+  expect unsafe locator FLAW=$flaw
+done
+
 expect safe sweep FLAW=NONE VERSIONS=4
 for flaw in UNFILTERED UNCHECKED PRESENT_RULES PAST_RECOVERY SAME_VERSION; do
   expect unsafe sweep FLAW=$flaw VERSIONS=4

@@ -41,7 +41,7 @@ end2:		allowed(me, source)
 end3:	atomic { upload[me] != 0 -> stored[me] = upload[me]; upload[me] = 0 }
 }
 
-inline drop(what) { d_step { what[0] = (what[0] == DIRTY -> 0 : what[0]); what[1] = (what[1] == DIRTY -> 0 : what[1]) } }
+#define drop(what) d_step { what[0] = (what[0] == DIRTY -> 0 : what[0]); what[1] = (what[1] == DIRTY -> 0 : what[1]) }
 
 proctype erasure() {
 	memberKnows = true; /* it has ended on every member's disk */

@@ -104,7 +104,8 @@ func New(cfg Config) *Keeper {
 	if cfg.ListEvery == 0 {
 		cfg.ListEvery = defaultListEvery
 	}
-	k := &Keeper{cfg: cfg, toList: wake.NewBell(), suspects: map[*Locator]question{}, upkeep: upkeep{toWork: wake.NewBell()}}
+	k := &Keeper{cfg: cfg, toList: wake.NewBell(), suspects: map[*Locator]question{},
+		upkeep: upkeep{toWork: wake.NewBell(), needless: map[ID]clock.Instant{}, unread: map[run.Info]clock.Instant{}}}
 	k.recent, _ = lru.New[question, []Entry](recentLists) // fails only for a size below 1
 	k.locators.Store(new([]*Locator))
 	return k

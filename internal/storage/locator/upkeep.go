@@ -81,7 +81,6 @@ func (k *Keeper) Erase(clean func(run.Info) bool) error {
 }
 
 func (k *Keeper) keepUp(ctx context.Context) {
-	k.needless, k.unread = map[ID]clock.Instant{}, map[run.Info]clock.Instant{}
 	for pause := time.Duration(0); k.toWork.Wait(ctx); {
 		if err := k.round(ctx); err == nil || ctx.Err() != nil {
 			pause = 0

@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -33,6 +34,9 @@ func (h *host) useArchive() {
 	}
 	for _, p := range h.with(serverRole, storageRole) {
 		p.args = append(p.args, "--archive", h.archive, "--archive-after", h.scenario.History.KeepLocal().String())
+		if h.indexCache > 0 {
+			p.args = append(p.args, fmt.Sprint("--index-cache=", h.indexCache))
+		}
 		p.env = append(p.env, bucket.Env()...)
 	}
 }
@@ -51,7 +55,7 @@ func (h *host) found(ctx context.Context, config local.Config) (_ *local.Cluster
 		if stored, err = past.New(h.scenario).Store(ctx, h.archive); err != nil {
 			return nil, err
 		}
-		config.Backup = stored.Backup
+		config.Backup, h.indexCache = stored.Backup, stored.Evict()
 	}
 	cluster, err := local.Open(config)
 	if err != nil {

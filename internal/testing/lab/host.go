@@ -37,6 +37,8 @@ type host struct {
 	began    time.Time
 	// founded is before the first start of any node. It is set only in a run on one machine.
 	founded time.Time
+	// indexCache is the size for the nodes of a made-up past, or 0.
+	indexCache int64
 	// memory is a folder in memory, for control files and witnesses.
 	memory string
 	// record holds the journal, and in fleetRecords what the fleet writes.

@@ -41,6 +41,17 @@ type Bucket struct {
 	keys    []string // sorted
 	objects map[string][]byte
 	uploads map[string]*upload
+	gets    Gets
+}
+
+// Gets counts reads of objects.
+type Gets struct{ Count, Bytes int64 }
+
+// Gets returns those that have been answered so far.
+func (b *Bucket) Gets() Gets {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.gets
 }
 
 type upload struct {
@@ -144,7 +155,11 @@ func (b *Bucket) get(w http.ResponseWriter, r *http.Request, key string) error {
 		return errNoKey
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(&paced{ResponseWriter: w, began: time.Now()}, r, "", time.Time{}, bytes.NewReader(data))
+	reply := &paced{ResponseWriter: w, began: time.Now()}
+	http.ServeContent(reply, r, "", time.Time{}, bytes.NewReader(data))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.gets = Gets{b.gets.Count + 1, b.gets.Bytes + int64(reply.sent)}
 	return nil
 }
 

@@ -142,6 +142,9 @@ func (s *Stored) Place(ctx context.Context, cluster string, put func(key string,
 	for _, suffix := range []string{"", ".open"} {
 		put(fmt.Sprintf("%s/claim.%016x%s", cluster, claim, suffix), []byte("A made-up claim.\n"))
 	}
+	if err := s.putLocators(ctx, func(name string, data []byte) { put(cluster+"/"+name, data) }); err != nil {
+		return err
+	}
 	for _, folder := range folders {
 		// The founding has left the inventory of a restore, with no runs. This is its name in a cluster that has run since.
 		started := os.Rename(filepath.Join(folder, "restored.json"), filepath.Join(folder, "restored.checked.json"))
