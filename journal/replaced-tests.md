@@ -578,3 +578,21 @@ Nobody but their author has checked these yet.
 | `TestHandshakesLeaveAnOverloadedVoterMostOfItsCores` and `TestHandshakesRestWhileTheProcessIsShortOfCPU` | `TestHandshakesGetTheirShareOfAnyNumberOfCores`. An overloaded server's handshakes had a sixteenth of its cores, and now have the usual quarter |
 | `TestAHandshakeThatHasWaitedTooLongIsDropped` | `TestAHandshakeThatWaitsSaysSoAndIsDroppedInTime` |
 | `TestKnownBugANewClientDialsAHungBalancerOnlyOnce` | `TestANewClientDialsAHungBalancerAgain` |
+
+## Renewals on the path, and one allowance
+
+Nobody but its author has checked this change yet. [Its entry](one-allowance.md) has the design. The tests are in `client/holder` unless they say otherwise.
+
+| Test | Now |
+| --- | --- |
+| `TestAClientInACrowdRenewsOnItsConnection` | The rule is reversed: `TestRenewalsGoOnThePathAndWithAppendsIfThereAreAny`. It guarded that a dead connection is noticed, which `TestAnIdleConnectionIsCheckedNowAndThen` now demands once a minute |
+| `TestAClientWithNoConnectionRenewsOnItsPath` | `TestAWorkerNeedsNoConnection`, which also takes and releases shards |
+| `TestSmallAppendsKeepASessionOnlyWhileNothingNeedsTheConnection` | `TestAPathKeepsASessionOnlyWhileNothingNeedsTheConnection`, which also demands that pools hear of it |
+| `TestAnOverloadedCrowdDialsOnlyForADoorThatIsQuickOrOneThatIsGone`, `TestAPromptCopyShowsThatOtherDoorsAreNotOverloaded` | They asked `SharesAnOverload`, which is gone. In `chooser`, `TestSlowAnswersSoonCauseNoPacketAndNoDial` and `TestPromptAnswersRestoreAQuickFailover`; in `driver`, the three tests of an overloaded crowd are unchanged |
+| `TestASessionThatDatagramsKeepOrThatHasEndedIsNotExpiring` | Weaker. It let a session go unanswered for 6 s after each datagram, and that now counts as expiring. A crowd still does not dial early for it, as `TestACrowdRenewsNoMoreOftenWhenAnswersStop` demands |
+| `TestACrowdRenewsNoMoreOftenWhenAnswersStop` | One renewal is confirmed first, since the allowance of a crowd fades only with an answer. The bound is the same |
+| `TestALateReplyDoesNotSaveAPathThatHasFailedTwice` | `TestAPathThatHasFailedTwiceIsLeftAtItsFirstSilence`, which allows 170 ms and needs no reply |
+| `TestLossHalvesWhatIsInFlightAndThenEndsThePath`, `TestAPathThatFollowsAFailedOneEndsAtItsFirstLoss` | A second loss sends the appends on the connection, as it did once any append had been answered. The third still ends the path |
+| `TestALateDatagramIsNotTakenForAStallOfTheClient`, `TestTheWaitBeforeACopyIsNotTakenForASlowAnswer` | A copy now has the number of the second try, and they no longer count the renewals before it |
+| The doors that `holder` and `driver` play | They answer calls on a path, and say whether they have a leader when a path is probed |
+| `TestKnownBugAClientWithOneAddressOpensNoPathOnceTCPIsCut` in `testing/client`, `TestKnownBugGatewaysThatFailDelayACrowd` and `TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity` in `stormsim` | Ordinary tests, with the same checks. The simulated host of a dead door now refuses the packets of paths, as it did copies of renewals |

@@ -116,6 +116,7 @@ type Door struct {
 	slowFor       time.Duration // how long this door has been among them
 	draining      bool          // see Drain
 	untold        []*conn       // those that have yet to be sent the latest welcome
+	toldInABeat   int
 	// toldSpreadMs is the least spread that a client may have been told last.
 	toldSpreadMs uint32
 	calledSlow   atomic.Bool   // by the leader
@@ -223,7 +224,7 @@ func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
 	d.learnOwnSecret()
 	d.cfg.Net.RefuseExpired(d.upstream.View().ExpiredBefore())
-	if now%(10*beatsPerSecond) == 0 {
+	if now%expireBeats == 0 {
 		d.expirePaths(now)
 	}
 	d.bundler.Trim(d.upstream.Barred)
@@ -237,6 +238,7 @@ func (d *Door) onSecond(now int64) {
 	taken := d.bundler.Taken() // which includes HTTP and gRPC
 	d.upstream.OnSecond(float64(runtime.GOMAXPROCS(0)), taken, d.bundler.Pacing())
 	d.load.taken.Add(taken)
+	d.countClients()
 	d.load.update()
 	d.upstream.SetLoad(d.load.rate)
 }

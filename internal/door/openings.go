@@ -96,6 +96,8 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 		}
 		if old := t.byTicket[p.ticket]; old != nil {
 			d.removePath(old)
+		} else {
+			t.inUse.Add(1)
 		}
 		t.byHandle[p.handle], t.byTicket[p.ticket] = p, p
 	}

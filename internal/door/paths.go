@@ -14,6 +14,9 @@ import (
 // A door has at most so many paths, of about 1.5 KiB each. Further clients use their connections.
 const maxPaths = 1 << 17
 
+// Paths are looked over this often. A client with a session uses its path more often than that.
+const expireBeats = 10 * beatsPerSecond
+
 // path is the door's end of one client's path.
 type path struct {
 	mu sync.Mutex
@@ -49,6 +52,7 @@ type pathOrigin struct {
 type paths struct {
 	openings []chan opening // each ticket's go to one of these
 	appends  atomic.Uint64  // requests
+	inUse    atomic.Int32   // paths that were used just before expirePaths, or have been opened since
 	waiting  atomic.Int32   // paths that have overtakers
 	// One of these is held to read a datagram that a fault has delayed, since a path has one reader at a time.
 	delayed [256]sync.Mutex
@@ -86,6 +90,7 @@ func (d *Door) removePath(p *path) {
 // expirePaths forgets the paths that are unused, or that the door would no longer open.
 func (d *Door) expirePaths(now int64) (expired []*path) {
 	t := &d.paths
+	var inUse int32
 	t.mu.RLock()
 	for _, p := range t.byHandle {
 		if p == nil {
@@ -94,10 +99,13 @@ func (d *Door) expirePaths(now int64) (expired []*path) {
 		p.mu.Lock()
 		if now > p.usedAt+int64(datagram.PathLifetime/beat) || p.Spent() || !d.passes.Takes(p.ticket) || d.refusesPath(p.keyID, p.permit) {
 			expired = append(expired, p)
+		} else if now <= p.usedAt+expireBeats {
+			inUse++
 		}
 		p.mu.Unlock()
 	}
 	t.mu.RUnlock()
+	t.inUse.Store(inUse)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()

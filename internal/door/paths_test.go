@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // pathRig is a door's port and a client's end of a path, between which the test carries the datagrams.
@@ -20,12 +21,14 @@ type pathRig struct {
 	sent   chan socket.Packet
 	opened chan struct{}
 	link   *datagram.Link
-	far    net.Conn // has what the link writes
+	sender *datagram.Sender
+	far    net.Conn // has what either writes
 }
 
 func (*pathRig) Serve(*socket.Poller, func(bool) socket.PacketReader) {}
 func (*pathRig) Close()                                               {}
 func (*pathRig) PathPacket(*datagram.Link, []byte)                    {}
+func (*pathRig) PathRefused(*datagram.Link)                           {}
 func (r *pathRig) PathOpened(*datagram.Link)                          { close(r.opened) }
 
 func (r *pathRig) Send(packets []socket.Packet) {
@@ -48,10 +51,12 @@ func newPathRig(t *testing.T, never ...time.Duration) (r *pathRig, opening []byt
 		return must(&given, wire.ParseMessage(coded, &given)).GetPass() != nil
 	})
 	near, far := net.Pipe()
-	sender := datagram.NewSender(datagram.Config{Dial: func(context.Context, string) (net.Conn, error) { return near, nil }})
+	sender := datagram.NewSender(datagram.Config{Dial: func(context.Context, string) (net.Conn, error) { return near, nil },
+		Doors: func() (_, _ []string) { return []string{r.addr}, nil }, Clock: new(clock.Manual)})
 	sender.SetPass(given.GetPass())
 	r.link, opening = sender.Open(r.addr, r), make([]byte, datagram.MaxSize)
-	r.far = far
+	r.far, r.sender = far, sender
+	t.Cleanup(sender.Close)
 	t.Cleanup(r.link.Close)
 	must(far.Read(opening))
 	r.arrive(opening, 1)
@@ -152,7 +157,7 @@ func TestAnUnusedPathIsForgotten(t *testing.T) {
 
 func TestABarEndsPassesAndPathsAtOnce(t *testing.T) {
 	r, opening := newPathRig(t)
-	r.link.Renew(&pb.RenewRequest{Session: &pb.Session{Secret: 1}, Number: 1})
+	r.sender.Send(&pb.RenewRequest{Session: &pb.Session{Secret: 1}, Number: 1}, 0)
 	renewal := make([]byte, datagram.MaxSize)
 	renewal = renewal[:must(r.far.Read(renewal))]
 	notice := datagram.Notice(datagram.Ticket(opening[1:]), nil, 0)
@@ -174,7 +179,7 @@ func TestTheRenewalsOfARevokedKeyDoNotReachTheLeader(t *testing.T) {
 	for number, barred := range [][]uint64{{0}, nil} {
 		r.servers[0].Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Leading: true, Serving: true, Members: r.servers.Members(), BarredKeys: barred})
 		r.until("the door has the list", func() bool { return r.door.upstream.Barred(0) == (barred != nil) })
-		r.link.Renew(&pb.RenewRequest{Session: &pb.Session{Secret: uint64(1 + number)}, Number: 1})
+		r.sender.Send(&pb.RenewRequest{Session: &pb.Session{Secret: uint64(1 + number)}, Number: 1}, 0)
 		packet := make([]byte, datagram.MaxSize)
 		r.arrive(packet[:must(r.far.Read(packet))], 1)
 	}

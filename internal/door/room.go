@@ -28,7 +28,7 @@ func connectionLimit() int {
 // is full too the oldest there gives way, and idle connections cannot keep a probe out.
 func (d *Door) admit(c *conn) {
 	d.conns[c] = struct{}{}
-	d.bundler.SetConnections(d.inUse())
+	d.countClients()
 	if len(d.conns)-len(d.overflow) <= d.maxConns || d.evictKeyless() || d.evictStandby() {
 		c.keyless, c.givesWayAt = d.keyless.PushBack(c), d.beats.Load()+newBeats
 		return
@@ -64,7 +64,7 @@ func (d *Door) forget(c *conn) {
 	d.unlistStandby(c)
 	d.unlistKeyless(c)
 	d.leavePlace(c)
-	d.bundler.SetConnections(d.inUse())
+	d.countClients()
 	if c.full != nil {
 		d.overflow = slices.DeleteFunc(d.overflow, func(other *conn) bool { return other == c })
 	}

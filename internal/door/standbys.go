@@ -8,6 +8,9 @@ import "github.com/driftproof/driftproof/internal/pb"
 // inUse returns the number of all other connections. d.mu is held.
 func (d *Door) inUse() int { return len(d.conns) - d.standbys.Len() }
 
+// countClients tells the bundler how many share the door. Most have both a connection and a path, and some have only one. d.mu is held.
+func (d *Door) countClients() { d.bundler.SetConnections(max(d.inUse(), int(d.paths.inUse.Load()))) }
+
 // takesStandbys leaves the last quarter of the door's places alone, so that standbys do not push each other out. d.mu is held.
 func (d *Door) takesStandbys() bool { return len(d.conns) <= d.maxConns*3/4 }
 
@@ -22,7 +25,7 @@ func (d *Door) admitKeyed(c *conn) error {
 		return pb.DoorFull(d.cfg.Addr, d.maxConns)
 	}
 	c.standby = d.standbys.PushBack(c)
-	d.bundler.SetConnections(d.inUse())
+	d.countClients()
 	return nil
 }
 
@@ -33,7 +36,7 @@ func (c *conn) activate() error {
 	defer d.mu.Unlock()
 	c.isStandby = false
 	d.unlistStandby(c)
-	d.bundler.SetConnections(d.inUse())
+	d.countClients()
 	return d.takePlace(c, c.key)
 }
 

@@ -19,6 +19,14 @@ const leaveEvery = 2 * time.Millisecond
 // probes, just when another door has failed, and its own clients would take it for silent.
 const ToldInABeat = 256
 
+// ToldOfALossInABeat is for the news that doors are gone, on which no client acts. The door has their clients to take in just then.
+const ToldOfALossInABeat = 16
+
+// OnlyLoses reports whether a list of doors lacks some of an earlier one, and has no others.
+func OnlyLoses(was, is []string) bool {
+	return len(is) < len(was) && !slices.ContainsFunc(is, func(addr string) bool { return !slices.Contains(was, addr) })
+}
+
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
 	w := &pb.Welcome{Cluster: d.cfg.Cluster, Founding: d.Founding(), Self: d.cfg.Addr, Doors: t.GetGateways(), Version: uint32(d.version()), Zones: t.GetZones(),
@@ -38,9 +46,14 @@ func (d *Door) announce(t *pb.Topology) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	same, sameSets := proto.Equal(w, d.welcome), bytes.Equal(w.GetSlotSets(), d.welcome.GetSlotSets())
+	was := d.welcome
 	d.welcome, d.slowDoors = w, t.GetSlowDoors()
 	if changed := d.followSlowness(0); changed || !same {
-		d.tellAll()
+		lostOnly := OnlyLoses(was.GetDoors(), w.GetDoors()) && proto.Equal(was.GetRevocations(), w.GetRevocations()) && was.GetVersion() == w.GetVersion()
+		calm := !changed && lostOnly && (len(d.untold) == 0 || d.toldInABeat == ToldOfALossInABeat)
+		if d.tellAll(); calm {
+			d.toldInABeat = ToldOfALossInABeat
+		}
 	}
 	if !sameSets {
 		d.tellSome(len(d.untold))
@@ -87,7 +100,7 @@ func Spread(clients int) time.Duration { return max(time.Duration(clients)*leave
 
 // tellAll has every client sent the latest Welcome, beginning at once. d.mu is held.
 func (d *Door) tellAll() {
-	d.toldSpreadMs, d.untold = uint32(d.spread().Milliseconds()), nil
+	d.toldSpreadMs, d.untold, d.toldInABeat = uint32(d.spread().Milliseconds()), nil, ToldInABeat
 	for c := range d.conns {
 		if c.welcomed {
 			d.untold = append(d.untold, c)
@@ -115,7 +128,7 @@ func (d *Door) tellMore() {
 	if d.followSlowness(beat) {
 		d.tellAll()
 	} else {
-		d.tellSome(ToldInABeat)
+		d.tellSome(d.toldInABeat)
 	}
 }
 

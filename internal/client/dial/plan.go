@@ -19,6 +19,8 @@ const (
 	longestBackoff, promptBackoff = 16 * time.Second, 2 * time.Second
 	// A program that ends sooner than this never dials a standby.
 	standbyAfter = time.Second
+	// A crowd whose traffic goes by datagram replaces its connections so many times more slowly than a door sheds its clients.
+	leisure = 6
 	// gatewaysInARound bounds the dials of a round, however many gateways a cluster has.
 	gatewaysInARound = 3
 )
@@ -48,8 +50,10 @@ type State struct {
 	Need                        Need
 	// MissesLeader says that the active door answers, and has no leader or a late one.
 	MissesLeader bool
-	// Late says that answers take seconds.
-	Late bool
+	// DialIn is how long the client cannot afford a dial.
+	DialIn time.Duration
+	// PathDoor is a door that is known to work, since the client has a sound path to it, or "".
+	PathDoor string
 	// Expiring is the lease time of a session that is about to run out or is suspended, or 0.
 	Expiring time.Duration
 }
@@ -167,10 +171,7 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 		return Step{Wait: p.nextChange(now)}
 	}
 	if step.Dial != "" {
-		wait = max(wait, p.nextDial.Sub(now))
-		if s.Late && p.shookAt != 0 && now.Sub(p.shookAt) < longestEjection { // other doors have just been tried, and were no quicker
-			wait = max(wait, laterGap)
-		}
+		wait = max(wait, p.nextDial.Sub(now), s.DialIn)
 	}
 	if wait > 0 {
 		return Step{Wait: wait}
@@ -209,7 +210,7 @@ func (p *planner) jitter(need Need) time.Duration {
 	case NeedDoor:
 		return max(p.spread-wire.MinSpread, 0) / 10 // 5,000 a second, which is all that the other doors could admit
 	case NeedDoorLater:
-		return p.spread - wire.MinSpread*3/4
+		return wire.MinSpread/4 + leisure*(p.spread-wire.MinSpread)
 	case NeedStandbyLater:
 		return p.spread
 	default:
@@ -227,7 +228,7 @@ func (p *planner) reconnect(s State, now clock.Instant) Step {
 		p.pace = max(s.Expiring/2/time.Duration(max(p.roundSize, len(p.serversOrGiven())+1)), firstGap)
 	}
 	jitter := p.jitter(s.Need)
-	wait := max(p.pursue(anyDoor, jitter, now), p.nextDial.Sub(now), p.backoffLeft(min(jitter, p.jitter(NeedDoor)), now))
+	wait := max(p.pursue(anyDoor, jitter, now), p.nextDial.Sub(now), s.DialIn, p.backoffLeft(min(jitter, p.jitter(NeedDoor)), now))
 	if s.Need == NeedDoorLater && p.spread > wire.MinSpread && len(p.dialing) > 0 { // a crowd that can wait runs no races
 		wait = max(wait, p.nextDial.Add(promptBackoff).Sub(now))
 	}
@@ -263,7 +264,7 @@ func (p *planner) backoffLeft(jitter time.Duration, now clock.Instant) time.Dura
 // after one of them come the servers: most of them are up whenever the cluster works, and they have the true list.
 func (p *planner) newRound(s State, now clock.Instant) []string {
 	at, beside := p.addrOf(s.Active), p.addrOf(s.Standby)
-	var first, servers, others, own []string
+	var known, first, servers, others, own []string
 	addrs := p.inOrder(p.rank(s.Active, s.Standby, now))
 	if s.MissesLeader && p.rounds == 0 {
 		p.zoneLast(addrs, at)
@@ -271,6 +272,8 @@ func (p *planner) newRound(s State, now clock.Instant) []string {
 	for _, addr := range addrs {
 		switch {
 		case p.greeting[addr] > 0 && p.isOneDoor(addr): // a paused door answers when it wakes, and a busy one needs no more work
+		case addr == s.PathDoor && addr != at && addr != beside && p.rounds == 0:
+			known = append(known, addr)
 		case addr == at || addr == beside:
 			// Only the old connection may be broken, or the address may lead to another door this time.
 			if addr == at && s.ActiveSilent || addr == beside && s.StandbySilent || !p.names(addr) || len(addrs) == 1 {
@@ -284,7 +287,7 @@ func (p *planner) newRound(s State, now clock.Instant) []string {
 			others = append(others, addr)
 		}
 	}
-	return slices.Concat(first, servers, others, own)
+	return slices.Concat(known, first, servers, others, own)
 }
 
 // isOneDoor reports whether an address is taken for a single door's. Gateways may all advertise their load balancer's, so
@@ -307,7 +310,7 @@ func (p *planner) connected(step Step, trip time.Duration, now clock.Instant) bo
 	guessed, before := !step.Urgent && p.history[step.Dial].trip == 0, place()
 	p.timed(step.Dial, trip)
 	// When a partition ends, all doors take their connections at once, and a handshake with one is enough.
-	if guessed && place() > before || step.Urgent && p.backoffLeft(0, now) > 0 {
+	if guessed && place() > before || step.Urgent && (p.goal != anyDoor || p.backoffLeft(0, now) > 0) {
 		return false
 	}
 	if p.greeting[step.Dial]++; step.Urgent {

@@ -49,6 +49,10 @@ func (d door) missed(beats time.Duration) bool {
 	return d.condition == cutOff && time.Since(d.since) >= beats*wire.Beat
 }
 
+func (d door) health() wire.Probed {
+	return wire.Probed{HasLeader: d.condition != leaderless && !d.missed(5), LeaderIsLate: d.missed(3)}
+}
+
 // cluster plays doors in virtual time, for one client that shares nothing with any other.
 type cluster struct {
 	*testing.T
@@ -213,7 +217,7 @@ func (c *cluster) answer(out *wire.Outbox, addr string, d door, f frame) {
 		c.conns[out] = addr
 		out.SendMessage(wire.TypeWelcome, c.welcome(addr))
 	case f.kind == wire.TypeProbe:
-		out.Send(wire.TypeProbed, wire.Probed{HasLeader: d.condition != leaderless && !d.missed(5), LeaderIsLate: d.missed(3)}.AppendTo)
+		out.Send(wire.TypeProbed, d.health().AppendTo)
 	case d.condition != well: // it passes them on once it can
 		go func() {
 			if d := c.await(context.Background(), addr, cutOff, leaderless, stuck, paused, unreachable); d.condition == well {
@@ -229,12 +233,18 @@ func (c *cluster) answer(out *wire.Outbox, addr string, d door, f frame) {
 		}
 	default:
 		id, body, _ := wire.SplitID(f.body)
-		request, update := &pb.Request{}, &pb.SessionUpdate{Session: &pb.Session{Secret: 7, Opened: 1}, HoldMs: uint32(lease.Milliseconds()) * 9 / 10}
-		if _ = wire.ParseMessage(body, request); request.GetAcquire() != nil {
-			update.Version, update.Changes = 1, []*pb.Change{{Version: 1, Kind: pb.Change_KIND_GRANTED, Shard: "a", ShardId: 1, Token: 1, Next: 1}}
-		}
-		out.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Update{Update: update}})
+		request := new(pb.Request)
+		_ = wire.ParseMessage(body, request)
+		out.SendCall(wire.TypeReply, id, respond(request))
 	}
+}
+
+func respond(r *pb.Request) *pb.Response {
+	update := &pb.SessionUpdate{Session: &pb.Session{Secret: 7, Opened: 1}, HoldMs: uint32(lease.Milliseconds()) * 9 / 10}
+	if r.GetAcquire() != nil {
+		update.Version, update.Changes = 1, []*pb.Change{{Version: 1, Kind: pb.Change_KIND_GRANTED, Shard: "a", ShardId: 1, Token: 1, Next: 1}}
+	}
+	return &pb.Response{Body: &pb.Response_Update{Update: update}}
 }
 
 // virtualClock has a boot clock that follows the test's time.

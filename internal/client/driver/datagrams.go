@@ -5,7 +5,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// takePass lets late renewals and small appends go as datagrams from now on. The lock is held.
+// takePass lets renewals and small appends go as datagrams from now on. The lock is held.
 func (d *Driver) takePass(pass *pb.Pass) {
 	if pass == nil || d.cfg.DialDatagrams == nil {
 		return
@@ -16,7 +16,7 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	}
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()
-		defer d.Core.ReplacePath()
+		defer d.Core.Doors().ReplacePath()
 	}
 	if d.connection.datagrams.SetSpare(pass, d.Door()); d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)
@@ -37,7 +37,5 @@ func (d *Driver) onExchanged(pass *pb.Pass) {
 func (d *Driver) onDatagram(about datagram.Renewal, response *pb.Response) {
 	d.Lock()
 	defer d.Unlock()
-	d.Core.Datagram(about.Secret, about.Number, response)
+	d.Core.CopyAnswered(about.Secret, about.Number, response)
 }
-
-func (h pathHost) RenewOnPath(r *pb.RenewRequest) { h.paths.link.Renew(r) }

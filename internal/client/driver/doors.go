@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -32,10 +33,11 @@ type DoorHost interface {
 	Moved(from, to, why string)
 }
 
-// Doors carries out what the core and the Finder decide about a client's connections. Every new one begins as the standby.
+// Doors carries out what the chooser and the Finder decide about a client's connections. Every new one begins as the standby.
 // It has no goroutine, timer or socket, so a simulation can run it.
 type Doors struct {
 	core   *holder.Core
+	judge  *chooser.Chooser
 	finder *dial.Finder
 	host   DoorHost
 
@@ -48,7 +50,7 @@ type Doors struct {
 
 // NewDoors returns those of a client with no connection yet.
 func NewDoors(core *holder.Core, finder *dial.Finder, host DoorHost) Doors {
-	return Doors{core: core, finder: finder, host: host}
+	return Doors{core: core, judge: core.Doors(), finder: finder, host: host}
 }
 
 // Active returns the active connection, or nil.
@@ -60,12 +62,12 @@ func (o *Doors) Keeps(conn *dial.Conn) bool { return conn == o.active || conn ==
 // searching says why the active door is of no use, or returns "".
 func (o *Doors) searching() string {
 	switch {
-	case o.core.Err() != nil:
+	case o.core.Err() != nil, o.judge.PathWorks() && o.core.CanWait():
 	case o.active == nil:
 		return "the connection has ended"
-	case o.core.Door() == holder.DoorSilent:
+	case o.judge.Door() == chooser.Silent:
 		return "the door is silent"
-	case o.core.Door() == holder.DoorCutOff:
+	case o.judge.Door() == chooser.CutOff:
 		return "the door is cut off from the leader"
 	}
 	return ""
@@ -76,7 +78,10 @@ func (o *Doors) Mind() {
 	if o.core.Err() != nil {
 		return
 	}
-	if o.standby != nil && (o.active == nil || o.core.ShouldFailOver() || o.core.StandbyPassed()) {
+	if o.standby != nil && o.judge.HasLeftConnection() {
+		o.drop(o.active, failures[o.judge.Door()])
+	}
+	if o.standby != nil && (o.active == nil || o.judge.ShouldFailOver() || o.judge.StandbyPassed()) {
 		o.promote()
 	}
 	if need := o.needed(); need != o.need || o.replan {
@@ -86,41 +91,46 @@ func (o *Doors) Mind() {
 }
 
 func (o *Doors) needed() dial.Need {
-	c := o.core
-	switch works := o.active != nil && (c.Door() == holder.DoorWell || o.standby != nil && c.Standby() == holder.DoorWell); {
-	case c.Stranded() && (o.standby == nil || c.Standby() != holder.DoorWell):
-		return dial.NeedDoorNow
-	case c.SharesAnOverload():
+	c := o.judge
+	switch works := o.active != nil && !c.HasLeftConnection() && (c.Door() == chooser.Well || o.standby != nil && c.Standby() == chooser.Well); {
+	case works && c.DatagramsPass(): // they change doors with no handshake
 		return dial.NeedNothing
-	case works && c.LostOnlyDatagrams():
+	case works && c.DatagramsFailed():
 		return dial.NeedStandbyLater
-	case works && o.wantsStandby():
-		return dial.NeedStandby
 	case works:
-		return dial.NeedNothing
-	case c.CanWait():
+		return dial.NeedStandby
+	case o.core.CanWait():
 		return dial.NeedDoorLater
-	case c.Rerouted() || c.TooBusyForDatagrams():
+	case c.PathWorks(): // so the door's other clients can wait
 		return dial.NeedDoorNow
 	}
 	return dial.NeedDoor
 }
 
-// wantsStandby is false for most of a fleet with UDP, since datagrams change doors with no handshake anyway.
-func (o *Doors) wantsStandby() bool { return !o.core.UsesDatagrams() || o.core.DoorIsSlow() }
+// asksToLeave reports whether a door does. It then sets the pace itself.
+func asksToLeave(w *pb.Welcome) bool {
+	return w.GetMoveTo() != "" || slices.Contains(w.GetSlow(), w.GetSelf())
+}
 
 func (o *Doors) plan() {
 	if o.onTrial && o.need < dial.NeedDoorLater {
 		return
 	}
-	c := o.core
-	step := o.finder.Plan(dial.State{Active: o.active, Standby: o.standby, Need: o.need, Late: c.AnswersAreLate(), Expiring: c.Expiring(),
-		ActiveSilent: c.Door() == holder.DoorSilent, StandbySilent: c.StandbyIsSilent(), MissesLeader: c.DoorMissesLeader()})
+	c := o.judge
+	state := dial.State{Active: o.active, Standby: o.standby, Need: o.need, Expiring: c.Expiring(),
+		ActiveSilent: c.Door() == chooser.Silent, StandbySilent: c.StandbyIsSilent(), MissesLeader: c.DoorMissesLeader()}
+	canWait := o.need <= dial.NeedDoorLater || c.PathWorks() && !o.core.NeedsConnection()
+	state.DialIn = c.DialIn(canWait && (o.active == nil || !asksToLeave(o.active.Welcome())))
+	if c.PathWorks() {
+		state.PathDoor = o.host.PathDoor()
+	}
+	step := o.finder.Plan(state)
 	if o.onTrial = step.Promote; step.Promote {
 		c.TryStandby()
 		step.Wait = trialTimeout
 	}
 	if step.Dial != "" {
+		c.Dialed()
 		o.host.Dial(step)
 	}
 	o.host.WakeIn(step.Wait)
@@ -146,23 +156,22 @@ func (o *Doors) Dialed(step dial.Step, conn *dial.Conn, cancelled bool) {
 
 // Take makes a new connection the standby.
 func (o *Doors) Take(conn *dial.Conn) {
-	if o.core.Standby() != holder.DoorWell {
+	if o.judge.Standby() != chooser.Well {
 		o.Lose(o.standby)
 	}
 	o.closeStandby()
 	o.standby = conn
-	o.core.StandbyConnected(o.prober(conn), conn.Handshake)
+	o.judge.StandbyConnected(o.prober(conn), conn.Handshake)
 	o.host.Listen(conn)
 }
 
 func (o *Doors) prober(conn *dial.Conn) func() { return func() { o.host.Probe(conn) } }
 
-var failures = [...]dial.Failure{holder.DoorWell: dial.Ended, holder.DoorSilent: dial.Silent, holder.DoorCutOff: dial.Stuck}
+var failures = [...]dial.Failure{chooser.Well: dial.Ended, chooser.Silent: dial.Silent, chooser.CutOff: dial.Stuck}
 
 // promote makes the standby the active connection. The old one becomes the standby, so that going back takes no handshake either.
 func (o *Doors) promote() {
-	c, old, next, why := o.core, o.active, o.standby, o.searching()
-	rerouted := c.Rerouted()
+	c, old, next, why := o.judge, o.active, o.standby, o.searching()
 	var probe func()
 	if old != nil {
 		if c.ShouldFailOver() {
@@ -170,7 +179,7 @@ func (o *Doors) promote() {
 			o.finder.Eject(old, failures[c.Door()])
 		}
 		// A backlog would take the link from its own copies. And two doors that are stuck must not keep the client from a third.
-		if o.host.HasUnwritten(old) || c.Door() == holder.DoorCutOff || old.Addr == next.Addr || why == "" && !o.wantsStandby() {
+		if o.host.HasUnwritten(old) || c.Door() == chooser.CutOff || old.Addr == next.Addr || why == "" && c.DatagramsPass() {
 			o.host.HangUp(old)
 			old = nil
 		} else {
@@ -185,7 +194,7 @@ func (o *Doors) promote() {
 	o.standby, o.onTrial, o.replan = old, false, true
 	o.finder.Adopt(next)
 	o.heed(next.Welcome())
-	if c.Swapped(probe); o.host.PathDoor() == next.Addr && rerouted {
+	if o.core.Swapped(probe); o.host.PathDoor() == next.Addr {
 		c.PathIsOwn()
 	}
 }
@@ -201,12 +210,14 @@ func (o *Doors) Welcomed(conn *dial.Conn, w *pb.Welcome) {
 func (o *Doors) heed(w *pb.Welcome) {
 	o.core.Place(w.GetSlotSets())
 	o.core.FirstCredit(int(w.GetFirstCredit()))
-	o.core.InCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
+	o.judge.SetCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
 }
 
 // Lose gives up either connection for having failed.
-func (o *Doors) Lose(conn *dial.Conn) {
-	o.finder.Eject(conn, dial.Ended)
+func (o *Doors) Lose(conn *dial.Conn) { o.drop(conn, dial.Ended) }
+
+func (o *Doors) drop(conn *dial.Conn, how dial.Failure) {
+	o.finder.Eject(conn, how)
 	if o.replan = true; conn == o.standby {
 		o.closeStandby()
 		return
@@ -220,30 +231,30 @@ func (o *Doors) closeStandby() {
 	if o.standby != nil {
 		o.host.HangUp(o.standby)
 		o.standby, o.onTrial = nil, false
-		o.core.StandbyDisconnected()
+		o.judge.StandbyDisconnected()
 	}
 }
 
-// A PathRound is the doors that a client has yet to ask for a path, other than its connection's.
+// A PathRound is the doors that a client has yet to ask for a path.
 type PathRound []string
 
-// DoorForPath returns the address for holder.Paths.OpenPath, or "" if there is none.
+// DoorForPath returns the address for holder.Paths.OpenPath.
 func (o *Doors) DoorForPath(own bool, try int, round *PathRound) (addr string) {
 	if own {
 		return o.addr
 	}
 	if try == 0 || len(*round) == 0 {
 		servers, gateways := o.finder.Known()
-		left := func(door string) bool { return door == o.addr || door == o.host.PathDoor() }
+		last := slices.Compact([]string{o.addr, cmp.Or(o.host.PathDoor(), o.addr)}) // only the way there may have failed
+		left := func(door string) bool { return slices.Contains(last, door) }
 		servers, gateways = slices.DeleteFunc(servers, left), slices.DeleteFunc(gateways, left)
 		first, second := min(len(gateways), 1), min(len(servers), 1) // gateways fail in groups
 		*round = slices.Concat(gateways[:first], servers[:second], gateways[first:], servers[second:])
-		if o.finder.AcrossZones(*round); o.core.DoorMissesLeader() {
-			o.finder.ZoneLast(*round, o.addr)
+		if o.finder.AcrossZones(*round); o.judge.DoorMissesLeader() {
+			o.finder.ZoneLast(*round, last[len(last)-1])
 		}
+		*round = append(*round, last...)
 	}
-	if len(*round) > 0 {
-		addr, *round = (*round)[0], (*round)[1:]
-	}
+	addr, *round = (*round)[0], (*round)[1:]
 	return addr
 }

@@ -212,7 +212,7 @@ func (d *Driver) noteCarrying(conn *dial.Conn) {
 			told = now
 			d.Lock()
 			if d.doors.active == conn {
-				d.Core.Carrying()
+				d.Core.Doors().Carrying()
 			}
 			d.unlockAndRunHooks()
 		}
@@ -237,7 +237,7 @@ func (d *Driver) receive(conn *dial.Conn) {
 			err = d.welcomed(conn, body)
 		case !active: // anything else answers what has since been sent again
 			if t == wire.TypeProbed {
-				d.Core.StandbyProbed(wire.ParseProbed(body))
+				d.Core.Doors().StandbyProbed(wire.ParseProbed(body))
 			}
 		case reply != nil:
 			d.takePass(reply.GetPass())

@@ -35,7 +35,7 @@ func (c *cluster) startWithDatagrams() *ports {
 	}
 	c.client.takePass(given.GetPass())
 	c.client.Unlock()
-	c.until(c.client.Core.UsesDatagrams)
+	c.until(c.client.Core.Doors().DatagramsPass)
 	return p
 }
 
@@ -60,6 +60,15 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 			path, reply, _ = o.Accept(datagram.NewKey(), 0)
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
 			reply = datagram.BeginReply(nil)
+			calls, probes := request.Calls(nil)
+			if probes {
+				reply = datagram.AppendFrame(reply, wire.TypeProbed, d.health().AppendTo)
+			}
+			for _, call := range calls {
+				if d.condition == well {
+					reply = datagram.AppendFrame(reply, wire.TypeReply, func(b []byte) []byte { return wire.AppendMessage(wire.AppendID(b, call.ID), respond(call.Request)) })
+				}
+			}
 			if d.condition == well {
 				held = 0 // so that they come again
 			} else {
@@ -71,7 +80,9 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 				tag, _, rest, _ = wire.ParseTagged(rest, &a)
 				reply = datagram.AppendFrame(reply, wire.TypeAcks, wire.Ack{Tag: tag, Shard: a.Shard, Token: a.Token, Seq: a.Seq, Status: wire.Stored}.AppendTo)
 			}
-			reply = path.SealReply(reply, request.Number, held)
+			if reply = path.SealReply(reply, request.Number, held); d.condition != well && !probes {
+				continue
+			}
 		}
 		delay := d.lag
 		if p.slow.Load() == addr {
@@ -104,7 +115,7 @@ func TestDatagramsDoNotReturnToADoorThatOnlyTheyReachSlowly(t *testing.T) {
 			time.Sleep(time.Second)
 			c.append()
 		}
-		c.want(c.until(func() bool { return !c.client.Core.Rerouted() }) == 0, "they stayed away once it was quick")
+		c.want(c.until(func() bool { return c.client.paths.link != nil && c.client.paths.link.Addr == c.client.Door() }) == 0, "they stayed away once it was quick")
 	})
 }
 

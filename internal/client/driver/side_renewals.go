@@ -14,7 +14,7 @@ const sideRenewalTimeout = 5 * time.Second
 
 // sendSideRenewal sends a renewal on another connection to the present door. The lock is held.
 func (d *Driver) sendSideRenewal(r *pb.RenewRequest) {
-	if !d.doors.active.Backlogged() && !d.Core.Receiving() {
+	if !d.doors.active.Backlogged() && !d.Core.Doors().Receiving() {
 		return // the door is slow to read, and a handshake would slow it further
 	}
 	addr := d.doors.addr
@@ -24,7 +24,7 @@ func (d *Driver) sendSideRenewal(r *pb.RenewRequest) {
 		if response, err := d.sideRenewals.Call(ctx, addr, &pb.Request{Body: &pb.Request_Renew{Renew: r}}); err == nil {
 			d.Lock()
 			defer d.Unlock()
-			d.Core.SideRenewalAnswered(wire.Secret(r.GetSession().GetSecret()), r.GetNumber(), response)
+			d.Core.CopyAnswered(wire.Secret(r.GetSession().GetSecret()), r.GetNumber(), response)
 		}
 	}()
 }

@@ -23,7 +23,7 @@ func (m badPath) longestWait(t *testing.T, seed uint64) (longest int) {
 	const calm, end, gap = 2000, 20000, 80
 	h, l := newPathHarness(t)
 	h.core.Connected() // the harness opened the session in no time
-	h.core.InCrowd(m.crowd)
+	h.core.doors.SetCrowd(m.crowd)
 	random, now, due := rand.New(rand.NewPCG(seed, 0)), 0, map[int][]func(){}
 	after := func(d int, f func()) { due[now+d] = append(due[now+d], f) }
 	door := new(datagram.Reply) // its end of the present path
@@ -52,7 +52,7 @@ func (m badPath) longestWait(t *testing.T, seed uint64) (longest int) {
 		after(m.service, func() { answer(datagram.AppendFrame(frames, wire.TypeAcks, a.AppendTo)) })
 	}
 	reply := func(end *datagram.Reply, frames []byte) {
-		if r := (datagram.Reply{Highest: end.Highest, Held: end.Held, Frames: frames}); h.core.path.open {
+		if r := (datagram.Reply{Highest: end.Highest, Held: end.Held, Frames: frames}); h.open {
 			carry(end, func() { h.core.PathReply(r) })
 		}
 	}
@@ -69,7 +69,7 @@ func (m badPath) longestWait(t *testing.T, seed uint64) (longest int) {
 		if sent, end, number := h.datagrams(), door, h.packets; len(sent)+h.pathProbes > 0 {
 			carry(end, func() {
 				if end.Highest = max(end.Highest, number); len(sent) == 0 {
-					reply(end, nil)
+					reply(end, datagram.AppendFrame(nil, wire.TypeProbed, wire.Probed{HasLeader: true}.AppendTo))
 				}
 				for _, a := range sent {
 					slot := wire.WindowSlotOf(a.Tag).Bit()
@@ -79,10 +79,10 @@ func (m badPath) longestWait(t *testing.T, seed uint64) (longest int) {
 			})
 		}
 		for _, own := range h.asked {
-			carry(door, func() { carry(door, func() { door = new(datagram.Reply); h.core.PathOpened(own) }) })
+			carry(door, func() { carry(door, func() { door = new(datagram.Reply); h.opened(own) }) })
 		}
 		if h.probes > 0 {
-			after(2*m.oneWay, func() { h.core.probed(wire.Probed{HasLeader: true, HoldsAppends: true}) })
+			after(2*m.oneWay, func() { h.probedWith(wire.Probed{HasLeader: true, HoldsAppends: true}) })
 		}
 		h.probes, h.pathProbes, h.asked = 0, 0, nil
 		for _, r := range takeAll(h.harness, (*pb.Request).GetRenew) {
@@ -157,11 +157,11 @@ func TestABlockedPathIsLeftThoughTheConnectionIsReplacedMeanwhile(t *testing.T) 
 
 func TestAnOverloadedCrowdLeavesABlockedPathToo(t *testing.T) {
 	h, l := withPath(t)
-	h.core.InCrowd(true)
+	h.core.doors.SetCrowd(true)
 	h.sendOnPath(l)
 	for range 3000 {
-		if h.pass(time.Millisecond); h.core.watch.probing && h.core.now.Sub(h.core.watch.probedAt) > overloadFrom {
-			h.core.Probed(true)
+		if h.pass(time.Millisecond); h.probing && h.core.now.Sub(h.core.doors.ProbedAt()) > 250*time.Millisecond {
+			h.probed(true)
 		}
 	}
 	h.want("a copy on the connection", len(h.copies()) == 1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -28,7 +29,7 @@ func newBypassHarness(t *testing.T) *bypassHarness {
 }
 
 func (h *bypassHarness) answer(r *pb.RenewRequest) {
-	h.core.Datagram(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}}})
+	h.core.CopyAnswered(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}}})
 }
 
 // answerFor answers every datagram for a while, and the connection not at all.
@@ -56,14 +57,14 @@ func TestDatagramsKeepASessionButNotASilentDoor(t *testing.T) {
 	h := newBypassHarness(t)
 	h.answerFor(time.Minute)
 	h.want("it was never suspended", h.count(Suspended) == 0)
-	h.want("the door counts as silent", h.core.Door() == DoorSilent, h.core.Door())
+	h.want("the door counts as silent", h.core.doors.Door() == chooser.Silent, h.core.doors.Door())
 	h.want("it renewed at its usual pace", len(h.firstSent) <= int(time.Minute/(testLease/5)), len(h.firstSent))
 }
 
 func TestDatagramsAloneKeepASessionOnlySoLong(t *testing.T) {
 	h := newBypassHarness(t)
 	h.core.Disconnected()
-	h.answerFor(longestBypass)
+	h.answerFor(longestStranding)
 	h.want("it was never suspended", h.count(Suspended) == 0)
 	h.answerFor(testLease)
 	h.want("it is suspended", h.session.Remaining() == 0, h.session.Remaining())
@@ -113,7 +114,7 @@ func TestDatagramsAloneKeepASessionOnANetworkThatLosesAndDelaysThem(t *testing.T
 			}
 		}
 		renewed := h.boot
-		for end := h.boot.Add(longestBypass); h.boot < end; h.pass(step) {
+		for end := h.boot.Add(longestStranding); h.boot < end; h.pass(step) {
 			for _, arrive := range due[h.boot] {
 				arrive()
 			}
@@ -129,17 +130,17 @@ func TestDatagramsAloneKeepASessionOnANetworkThatLosesAndDelaysThem(t *testing.T
 			}
 		}
 	}
-	if perLease := sent / trials / int(longestBypass/testLease); expired > 0 || perLease > 8 {
+	if perLease := sent / trials / int(longestStranding/testLease); expired > 0 || perLease > 8 {
 		t.Errorf("%d of %d sessions ran out, with %d datagrams in each lease's time", expired, trials, perLease)
 	}
 }
 
 func TestAClientsOwnBacklogDoesNotSpaceOutItsDatagrams(t *testing.T) {
-	for _, c := range []struct{ backlog, atLeast, atMost int }{{100, 1, 4}, {largeFlight, 10, 20}} {
+	for _, c := range []struct{ backlog, atLeast, atMost int }{{100, 1, 4}, {chooser.LargeFlight, 10, 20}} {
 		h := newBypassHarness(t)
 		l := h.acquire("a")
 		h.want("the append is taken", l.Append(0, nil, [][]byte{make([]byte, c.backlog)}) == nil)
-		h.core.delay.sample(testLease/4, h.boot)
+		h.core.doors.LateTimer(testLease / 4 / 2)
 		h.pass(testHold)
 		h.want("the datagrams before the lease's end", len(h.datagrams) >= c.atLeast && len(h.datagrams) <= c.atMost, c, len(h.datagrams))
 	}
@@ -148,7 +149,7 @@ func TestAClientsOwnBacklogDoesNotSpaceOutItsDatagrams(t *testing.T) {
 func TestDatagramsKeepASessionForAsLongAsItsAppendsAreStored(t *testing.T) {
 	h := newBypassHarness(t)
 	l := h.acquire("a")
-	for range 2 * longestBypass / testLease {
+	for range 2 * longestStranding / testLease {
 		copies := h.send(l, 1)
 		h.answerFor(testLease)
 		h.ack(wire.Stored, copies...)
@@ -173,7 +174,7 @@ func TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop(t *testing.T) {
 			due[at] = append(due[at], func() { h.answer(r) })
 		}
 		sent, h.datagrams = sent+len(h.datagrams), nil
-		h.core.Probed(true)
+		h.probed(true)
 	}
 	h.want("about one copy in each lease time", sent <= 2*leases, sent)
 
@@ -194,11 +195,11 @@ func TestCopiesGoOnWhileAPatientClientsDoorIsOfNoUse(t *testing.T) {
 			h.pass(testLease / 5) // these copies are lost
 			h.datagrams = nil
 			h.core.Connected()
-			h.core.delay.sample(longestDelay, h.boot)
+			h.core.doors.LateTimer(longestDelay / 2)
 			// The service keeps the session for a lease time and the drift bound.
 			for end := h.boot.Add(h.session.Remaining() + testLease/5); h.boot < end; h.pass(10 * time.Millisecond) {
-				if leaderless && h.core.watch.probing {
-					h.core.Probed(false)
+				if leaderless && h.probing {
+					h.probed(false)
 				}
 			}
 			h.want("more doors are tried", len(h.datagrams) >= 3, len(h.datagrams))

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -48,7 +50,11 @@ type Call struct {
 	sentAt      clock.Instant // of the latest copy
 	resendUp    bool          // the timer is set for the next copy, not for becoming overdue
 	overdue     bool
-	atDoor      bool   // its latest copy is unanswered
+	atDoor      bool // its latest copy is unanswered
+	way         way  // of its latest copy
+	awaitsPath  bool // it counts in callTable.onPath
+	pathCopies  uint8
+	large       bool   // its reply is
 	pushed      uint64 // the pages of a push so far; after the first, the request is out of date
 	pause       time.Duration
 	lastRefusal *pb.Error
@@ -60,11 +66,11 @@ func (call *Call) LastRefusal() *pb.Error { return call.lastRefusal }
 type callTable struct {
 	byID       map[uint64]*Call
 	lastID     uint64
-	overdue    int // calls
-	publishing int // the bytes of those that are publishes
-	unanswered int // copies, on this connection
-	// sendDatagram is nil until the host gives one.
-	sendDatagram func(r *pb.RenewRequest, try int)
+	overdue    int           // calls
+	publishing int           // the bytes of those that are publishes
+	unanswered int           // copies, on this connection
+	onPath     int           // calls that await a reply there
+	answeredAt clock.Instant // when the service last answered one on the connection
 }
 
 func (t *callTable) add(call *Call) {
@@ -125,14 +131,29 @@ func (c *Core) Cancel(call *Call) {
 	c.calls.remove(call)
 	c.stop(&call.timer)
 	c.markOverdue(call, false)
+	c.markOnPath(call, false)
 }
 
-// Reply takes the door's answer to a request.
+// Reply takes the door's answer to a request, from the connection.
 func (c *Core) Reply(id uint64, r *pb.Response) {
-	c.heard()
+	c.doors.Heard()
+	if e := r.GetError(); e == nil {
+		c.calls.answeredAt = c.now
+	}
+	if e := r.GetError(); e.GetRetryAfterMs() > 0 || !asksToResend(e) {
+		c.doors.Served()
+	}
 	if id&plainCall == 0 {
 		c.calls.unanswered = max(c.calls.unanswered-1, 0)
 	}
+	c.reply(id, r)
+}
+
+func asksToResend(e *pb.Error) bool {
+	return e.GetCode() == pb.Code_CODE_UNAVAILABLE || e.GetCode() == pb.Code_CODE_OUT_OF_ORDER
+}
+
+func (c *Core) reply(id uint64, r *pb.Response) {
 	call := c.calls.byID[id]
 	if call == nil {
 		return
@@ -142,12 +163,13 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 		return
 	}
 	if r.GetPushed() == call.pushed+1 {
-		c.watch.progressAt, call.pushed, call.resendUp = c.now, r.GetPushed(), false
+		call.pushed, call.resendUp = r.GetPushed(), false
 		c.markOverdue(call, false)
-		c.set(&call.timer, c.now.Add(max(call.wait, wire.PushPatience)+c.overdueAfter()))
+		c.set(&call.timer, c.now.Add(max(call.wait, wire.PushPatience)+c.doors.CallOverdueAfter(false)))
 		call.reply(r, nil)
 		return
 	}
+	c.markOnPath(call, false)
 	if call.atDoor = false; call.pushed > 0 {
 		c.endPush(call)
 		return
@@ -157,9 +179,9 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 		c.postpone(call, e)
 		return
 	} else if e != nil {
-		if e.Code == pb.Code_CODE_UNAVAILABLE || e.Code == pb.Code_CODE_OUT_OF_ORDER {
+		if asksToResend(e) {
 			call.lastRefusal = e
-			c.markOverdue(call, true)
+			c.markOverdue(call, call.way == byConnection)
 			if c.retry(call); call.refused != nil {
 				call.refused()
 			}
@@ -167,7 +189,6 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 		}
 		r, err = nil, e
 	}
-	c.watch.progressAt = c.now
 	c.Cancel(call)
 	if call.reply(r, err) {
 		c.calls.add(call)
@@ -192,7 +213,7 @@ func (c *Core) endPush(call *Call) {
 
 // postpone follows a refusal by a service that is well. It is no reason to doubt the door, and a whole fleet may get it.
 func (c *Core) postpone(call *Call, why *pb.Error) {
-	c.watch.progressAt, call.lastRefusal = c.now, why
+	call.lastRefusal, call.pathCopies = why, 0
 	c.markOverdue(call, false)
 	c.resendIn(call, min(time.Duration(why.RetryAfterMs)*time.Millisecond, longestPostponement)+longestRetry)
 	if tell := call.postponed; tell != nil {
@@ -210,27 +231,57 @@ func (c *Core) start(call *Call) *Call {
 	return call
 }
 
+// wayForCall prefers the connection, which loses nothing and has room for any reply. A renewal comes with its way.
+func (c *Core) wayForCall(call *Call) way {
+	switch {
+	case call.request.GetRenew() != nil && call.id&plainCall == 0:
+		return call.way
+	case !c.doors.ConnectionWorks() && call.fitsPath() && c.doors.UsePath():
+		return byPath
+	case c.connected:
+		return byConnection
+	}
+	return noWay
+}
+
+func (call *Call) fitsPath() bool { return call.id&plainCall == 0 && datagram.Carries(call.request) }
+
+// needsConnection also holds for a call that has gone on the path in vain, as when its reply does not fit.
+func (call *Call) needsConnection() bool {
+	return call.large || call.pathCopies > 2 || !call.fitsPath()
+}
+
 func (c *Core) sendCall(call *Call) {
-	if !c.connected {
-		return
-	}
-	if call.pushed > 0 {
+	call.way = c.wayForCall(call)
+	switch c.markOnPath(call, call.way == byPath); {
+	case call.way == noWay:
+	case call.pushed > 0:
 		c.endPush(call)
-		return
+	case call.way == byPath:
+		c.markOverdue(call, false)
+		c.path.host.CallOnPath(call.id, call.request)
+		call.atDoor, call.sentAt, call.pathCopies = true, c.now, min(call.pathCopies+1, 4)
+		if c.doors.CanResend() { // it may be lost
+			c.resendIn(call, c.doors.Stretch(chooser.OverdueAfter<<call.pathCopies))
+		} else {
+			c.resendIn(call, c.doors.Stretch(call.resendAfter))
+		}
+	default:
+		if call.atDoor = true; call.id&plainCall == 0 {
+			c.calls.unanswered++
+		}
+		c.host.SendRequest(call.id, call.request)
+		call.resendUp, call.sentAt = false, c.now
+		c.set(&call.timer, c.now.Add(call.wait+c.doors.CallOverdueAfter(call.request.GetRenew() != nil)))
 	}
-	if call.atDoor = true; call.id&plainCall == 0 {
-		c.calls.unanswered++
-	}
-	c.host.SendRequest(call.id, call.request)
-	call.resendUp, call.sentAt = false, c.now
-	c.set(&call.timer, c.now.Add(c.callOverdueAfter(call)))
 }
 
 func (c *Core) callDue(call *Call) {
-	crossing := call.request.GetPublish() != nil && c.watch.arrivedUpTo < call.sentAt // its copies would fill a slow link
-	if call.resendUp && (!call.atDoor || !c.isCrowded() && !c.watch.behindFrame && !crossing) {
-		if call.atDoor { // it may only be slow, and copies would make it slower
+	crossing := call.request.GetPublish() != nil && c.doors.ArrivedUpTo() < call.sentAt // its copies would fill a slow link
+	if call.resendUp && (!call.atDoor || call.way == byPath || !c.isCrowded() && !c.doors.BehindFrame() && !crossing) {
+		if call.atDoor && c.wayForCall(call) != noWay { // it may only be slow, and copies would make it slower
 			call.resendAfter = min(2*call.resendAfter, resendQueryAfter)
+			c.doors.Resent()
 		}
 		c.sendCall(call)
 		return
@@ -251,12 +302,27 @@ func (c *Core) resendIn(call *Call, d time.Duration) {
 	}
 }
 
-func (c *Core) resendCalls() {
-	c.calls.unanswered = 0
+// resendCalls sends some calls again. Renewals are never sent twice.
+func (c *Core) resendCalls(which func(*Call) bool) {
 	for _, call := range c.calls.inOrder() {
-		c.markOverdue(call, false)
-		c.sendCall(call)
+		if call.resendAfter > 0 && which(call) {
+			c.markOverdue(call, false)
+			call.pathCopies = 0
+			c.sendCall(call)
+		}
 	}
+}
+
+func (c *Core) markOnPath(call *Call, is bool) {
+	switch was := call.awaitsPath; {
+	case is && !was:
+		c.calls.onPath++
+		c.doors.AwaitOnPath(false)
+	case was && !is:
+		c.calls.onPath--
+		c.awaitPathOrNot()
+	}
+	call.awaitsPath = is
 }
 
 func (c *Core) isCrowded() bool { return c.calls.unanswered >= crowded }
@@ -267,7 +333,7 @@ func (c *Core) markOverdue(call *Call, overdue bool) {
 	}
 	if call.overdue = overdue; overdue {
 		c.calls.overdue++
-		c.watchBy(c.now)
+		c.doors.CallIsOverdue()
 	} else {
 		c.calls.overdue--
 	}

@@ -97,7 +97,7 @@ func TestAPushEndsWhereACallWouldBeSentAgain(t *testing.T) {
 	for name, cause := range map[string]func(h *harness, id uint64){
 		"its end":             func(h *harness, id uint64) { h.core.Reply(id, pb.Failure(wire.ErrPushEnded)) },
 		"a page out of order": func(h *harness, id uint64) { h.core.Reply(id, &pb.Response{Pushed: 1}) },
-		"a new connection":    func(h *harness, _ uint64) { h.core.resendCalls() },
+		"a new connection":    func(h *harness, _ uint64) { h.core.resendCalls(func(*Call) bool { return true }) },
 	} {
 		h := newHarness(t)
 		var pages []uint64

@@ -7,6 +7,9 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
+// A datagram has room for a few dozen changes, so more than this many are worth a connection.
+const manyChanges = 256
+
 var errRevoked = fmt.Errorf("%w: the service has ended its token", ErrLost)
 
 // Notice takes the door's hint that a session has changed.
@@ -56,6 +59,7 @@ func (s *Session) fetchChanges() {
 			}
 			return false
 		})
+	s.fetch.large = s.latest > had+manyChanges
 }
 
 func (s *Session) apply(change *pb.Change) {
@@ -85,6 +89,7 @@ func (s *Session) apply(change *pb.Change) {
 	case pb.Change_KIND_WITHDRAWN:
 		s.withdrawn(change.Shard)
 	case pb.Change_KIND_ROLL_CALL:
+		s.route.checkAt = 0 // there is no time to make up for a lost datagram
 		s.renew()
 	case pb.Change_KIND_RETIRED:
 		s.refuse(&Want{Shard: change.Pool}, change.Error)

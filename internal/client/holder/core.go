@@ -1,5 +1,5 @@
 // Package holder is the client's side of the protocol: sessions, leases, appends, and the calls
-// that carry them over one connection. It has no clock, goroutine or socket, so its tests replay exactly. Package
+// that carry them. Package chooser judges its door. It has no clock, goroutine or socket, so its tests replay exactly. Package
 // driver runs it in the Go client.
 //
 // The host calls Advance before each input or question, and again at the time that Wake gives.
@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -95,15 +96,18 @@ type Core struct {
 	sessions  []*Session // oldest first; up to half may have ended
 	bySecret  map[wire.Secret]*Session
 
-	calls    callTable
-	window   window
-	path     path
-	settling settling
-	watch    watch
-	delay    delay
-	overload overload
-	failover failover
-	// sendSideRenewal is nil until the host gives one.
+	calls      callTable
+	window     window
+	path       path
+	settling   settling
+	doors      chooser.Chooser
+	doorTimer  timer
+	lastNotice struct {
+		wire.Notice
+		by way
+	}
+	// These are nil until the host gives them.
+	sendDatagram    func(r *pb.RenewRequest, try int)
 	sendSideRenewal func(*pb.RenewRequest)
 }
 
@@ -112,8 +116,9 @@ func New(host Host, random *rand.Rand) *Core {
 	c := &Core{host: host, rand: random, gridOrigin: clock.Instant(random.Int64N(int64(time.Hour))), bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
 	c.initSender()
-	c.watch.timer.fire, c.path.loss.timer.fire, c.path.opening.timer.fire = c.checkDoor, c.checkPath, c.tryOpening
-	c.timers.init(&c.watch.timer, &c.path.loss.timer)
+	c.doors = chooser.New(doorHost{c}, random)
+	c.doorTimer.fire, c.path.loss.timer.fire = c.doors.Check, c.resendLost
+	c.timers.init(&c.doorTimer, &c.path.loss.timer)
 	return c
 }
 
@@ -134,9 +139,10 @@ func (c *Core) Advance(boot clock.Instant) {
 	default:
 		c.now = now
 	}
+	c.doors.Advance(c.now)
 	for t := c.timers.due(c.now); t != nil; t = c.timers.due(c.now) {
 		c.stop(t)
-		c.delay.lateTimer(c.now.Sub(t.at), c.now)
+		c.doors.LateTimer(c.now.Sub(t.at))
 		t.fire()
 	}
 }
@@ -178,44 +184,49 @@ func (c *Core) Connected() {
 	if c.aborted != nil {
 		return
 	}
-	c.connected = true
-	c.watch.progressAt = c.now
+	c.connected, c.calls.unanswered = true, 0
+	c.doors.Connected()
 	c.senderMoved()
+	c.resendCalls(func(*Call) bool { return true })
 	for _, s := range c.sessions {
-		s.dropRenewals()
+		s.renewBy(byConnection) // also tells the new door where the session's notices go
 	}
-	if c.path.stranded, c.path.rerouted = false, false; c.prefersConnection() && c.path.inFlight != 0 {
-		c.ReplacePath() // it leads to the old door, and no new one will take its place
-	}
-	if c.reviewPath(); c.path.inFlight != 0 { // no later append would begin the watch
-		c.watchBy(c.now.Add(overdueAfter))
-	}
-	c.resendCalls()
-	for _, s := range c.sessions {
-		s.renew() // also tells the new door where the session's notices go
+	if c.now < c.path.busyUntil { // what it has on the path may be at the old door
+		c.sendAgain(c.path.inFlight)
 	}
 	c.sendWaiting()
 }
 
+// Swapped is Connected for a client that has moved to its standby. If it keeps the old connection as the standby, probe is for that one.
+func (c *Core) Swapped(probe func()) { c.doors.Swap(probe, c.Connected) }
+
 // Disconnected says that the connection has ended.
 func (c *Core) Disconnected() {
-	if c.connected {
-		c.connected = false
-		c.path.own, c.path.rerouted = false, false
-		c.reviewPath()
-		c.rewindConnection()
-		c.leaveDoor()
+	if !c.connected {
+		return
 	}
+	c.connected = false
+	c.doors.Disconnected()
+	for _, s := range c.sessions {
+		if s.dropRenewals(sentBy(byConnection)) && c.doors.PathWorks() && !c.hasManySessions() {
+			c.set(&s.validity.renewal, c.now) // unless a new connection comes in the same moment
+		}
+	}
+	c.resendCalls(func(call *Call) bool { return call.way == byConnection && c.doors.PathWorks() })
+	c.rewindConnection()
 }
 
-// Frame takes a frame from the door. An error means that the connection is of no more use.
+// Frame takes a frame from the connection. An error means that the connection is of no more use.
 func (c *Core) Frame(t wire.Type, body []byte) error {
-	c.heard()
-	return c.take(t, body)
+	if c.doors.Heard(); t == wire.TypeProbed {
+		c.probed(wire.ParseProbed(body))
+		return nil
+	}
+	return c.take(t, body, byConnection)
 }
 
 // take is for a frame that came on the connection or on the path.
-func (c *Core) take(t wire.Type, body []byte) (err error) {
+func (c *Core) take(t wire.Type, body []byte, by way) (err error) {
 	switch t {
 	case wire.TypeNotices:
 		for len(body) > 0 {
@@ -223,10 +234,11 @@ func (c *Core) take(t wire.Type, body []byte) (err error) {
 			if n, body, err = wire.ParseNotice(body); err != nil {
 				return err
 			}
-			c.Notice(n)
+			if last := &c.lastNotice; n != last.Notice || by == last.by { // a door sends each both ways
+				last.Notice, last.by = n, by
+				c.Notice(n)
+			}
 		}
-	case wire.TypeProbed:
-		c.probed(wire.ParseProbed(body))
 	default:
 		return c.senderFrame(t, body)
 	}
@@ -238,6 +250,7 @@ func (c *Core) Abort(cause error) {
 	if c.aborted != nil {
 		return
 	}
+	c.doors.Stop()
 	c.Disconnected()
 	c.aborted = cause
 	for _, s := range c.Sessions() {

@@ -19,7 +19,7 @@ func TestAFarClientRenewsSooner(t *testing.T) {
 		h.want("no second try", len(takeAll(h, (*pb.Request).GetRenew)) == 0)
 		return gap
 	}
-	for range keptTrips + 1 {
+	for range 33 {
 		renew()
 	}
 	for range 40 {

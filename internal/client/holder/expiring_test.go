@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -15,53 +16,52 @@ func (h *harness) stalled() {
 			h.reply(r, testHold)
 		}
 	}
-	h.core.Probed(true)
-	h.want("the client is patient, and holds", h.core.delay.is == longestDelay && h.session.Remaining() > testLease/2, h.core.delay.is)
+	h.probed(true)
+	h.want("the client is patient, and holds", h.core.doors.Delay() == longestDelay && h.session.Remaining() > testLease/2, h.core.doors.Delay())
 }
 
 func TestAPatientClientLeavesAHungDoorBeforeItsLeaseEnds(t *testing.T) {
 	h := newHarness(t)
 	h.stalled()
-	h.want("not expiring yet", h.core.Expiring() == 0)
+	h.want("not expiring yet", h.core.doors.Expiring() == 0)
 	h.pass(h.session.Remaining())
-	h.want("silent, and expiring", h.core.Door() == DoorSilent && h.core.Expiring() == testLease, h.core.Door(), h.core.Expiring())
+	h.want("silent, and expiring", h.core.doors.Door() == chooser.Silent && h.core.doors.Expiring() == testLease, h.core.doors.Door(), h.core.doors.Expiring())
 
 	h.core.Connected()
 	h.pass(testLease / 2)
-	h.want("the next door gets its time", h.core.Door() == DoorWell)
+	h.want("the next door gets its time", h.core.doors.Door() == chooser.Well)
 	h.reply(take(h, (*pb.Request).GetRenew), testHold)
-	h.want("it is confirmed", h.core.Expiring() == 0)
+	h.want("it is confirmed", h.core.doors.Expiring() == 0)
 }
 
 func TestAPatientClientLeavesALeaderlessDoorBeforeItsLeaseEnds(t *testing.T) {
 	h := newHarness(t)
 	h.stalled()
 	h.passAnswering(h.session.Remaining(), false)
-	h.want("cut off", h.core.Door() == DoorCutOff, h.core.Door())
+	h.want("cut off", h.core.doors.Door() == chooser.CutOff, h.core.doors.Door())
 }
 
 func TestASessionThatDatagramsKeepOrThatHasEndedIsNotExpiring(t *testing.T) {
 	h := newBypassHarness(t)
 	h.answerFor(testLease)
 	for range 10 {
-		h.answerFor(time.Second)
-		h.pass(testLease * 6 / 10)
-		h.want("not expiring", h.core.Expiring() == 0)
+		h.answerFor(7 * time.Second)
+		h.want("not expiring", h.core.doors.Expiring() == 0)
 	}
 	h.datagrams = nil
 	h.pass(testLease)
-	h.want("expiring once they go unanswered", h.core.Expiring() == testLease)
+	h.want("expiring once they go unanswered", h.core.doors.Expiring() == testLease)
 	h.session.Abort(ErrClosed)
-	h.want("and not after its end", h.core.Expiring() == 0)
+	h.want("and not after its end", h.core.doors.Expiring() == 0)
 }
 
 func TestAnOutageDoesNotUseUpTheTimeForDatagrams(t *testing.T) {
 	h := newBypassHarness(t)
 	h.core.Disconnected()
-	h.pass(10 * longestBypass)
+	h.pass(10 * longestStranding)
 	h.datagrams = nil
 	h.answerFor(testLease / 2)
 	h.want("it is held again", h.session.Remaining() > 0)
-	h.answerFor(longestBypass + testLease)
+	h.answerFor(longestStranding + testLease)
 	h.want("but only so long", h.session.Remaining() == 0)
 }

@@ -29,7 +29,7 @@ func (c *Core) flowTo(set uint8) *flow {
 	for len(w.flows) <= int(set) {
 		f := &flow{resume: timer{fire: c.sendReady}}
 		f.pace.Welcomed(w.firstCredit)
-		f.pace.Measured(c.quickestTrip())
+		f.pace.Measured(c.doors.Distance())
 		w.flows = append(w.flows, f)
 	}
 	return w.flows[set]

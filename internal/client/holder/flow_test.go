@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -132,7 +133,7 @@ func TestAClientBehindALongQueueKeepsItsDoor(t *testing.T) {
 		h.roundTrip(l, 1200*time.Millisecond)
 		copies := h.send(l, 1)
 		h.pass(1500 * time.Millisecond)
-		h.want("no slower than before is not silent", h.core.Door() == DoorWell, door)
+		h.want("no slower than before is not silent", h.core.doors.Door() == chooser.Well, door)
 		h.ack(wire.Stored, copies...)
 		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
 			h.reply(renewal, testHold)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -14,6 +15,11 @@ import (
 const (
 	testLease = 10 * time.Second
 	testHold  = 9 * time.Second
+
+	// These are the chooser's times, which the manual promises.
+	firstProbeAfter, trickle, recheckAfter = 40 * time.Millisecond, 800 * time.Millisecond, 100 * time.Millisecond
+	outageAfter, stuckAfter, longestDelay  = 450 * time.Millisecond, 4 * time.Second, 4 * time.Second
+	firstPathBackoff, sweepEvery           = 2 * time.Second, time.Second
 )
 
 // harness plays the door and the service, by hand, for one session.
@@ -29,6 +35,7 @@ type harness struct {
 	requests []sentRequest
 	appends  []wire.Ack // as they would be answered, but for the status
 	probes   int
+	probing  bool
 	answers  []Answer
 	events   []Event
 }
@@ -36,15 +43,16 @@ type harness struct {
 type sentRequest struct {
 	id uint64
 	*pb.Request
+	onPath bool
 }
 
 func (h *harness) SendRequest(id uint64, r *pb.Request) {
-	h.requests = append(h.requests, sentRequest{id, r})
+	h.requests = append(h.requests, sentRequest{id, r, false})
 }
 func (h *harness) Waiter(*Lease) any { return h.waiter }
 
 func (*harness) NewLease(*Session) *Lease { return new(Lease) }
-func (h *harness) SendProbe()             { h.probes++ }
+func (h *harness) SendProbe()             { h.probes, h.probing = h.probes+1, true }
 func (h *harness) Unreachable() bool      { return h.unreachable }
 func (h *harness) Answered(a Answer)      { h.answers = append(h.answers, a) }
 func (h *harness) Happened(e Event)       { h.events = append(h.events, e) }
@@ -102,9 +110,26 @@ func take[B any](h *harness, body func(*pb.Request) *B) sentRequest {
 }
 
 func (h *harness) reply(r sentRequest, hold time.Duration, changes ...*pb.Change) {
-	h.core.Reply(r.id, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{
+	h.respond(r, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{
 		Session: &pb.Session{Secret: 7, Opened: 1}, Version: h.version, Changes: changes, HoldMs: uint32(hold.Milliseconds()),
 	}}})
+}
+
+// respond answers a request the way that it came.
+func (h *harness) respond(r sentRequest, response *pb.Response) {
+	if !r.onPath {
+		h.core.Reply(r.id, response)
+		return
+	}
+	h.core.PathReply(datagram.Reply{Frames: datagram.AppendFrame(nil, wire.TypeReply, func(b []byte) []byte { return wire.AppendMessage(wire.AppendID(b, r.id), response) })})
+}
+
+// probed answers a probe for a door that holds none of the connection's appends.
+func (h *harness) probed(hasLeader bool) { h.probedWith(wire.Probed{HasLeader: hasLeader}) }
+
+func (h *harness) probedWith(answer wire.Probed) {
+	h.probing = h.probing && answer.Receiving
+	h.core.probed(answer)
 }
 
 // change makes the next change at the service. Shards have names of one letter.

@@ -15,7 +15,7 @@ func TestNoAppendIsLeftWaitingOnceTheDoorIsWell(t *testing.T) {
 	for seed := range uint64(300) {
 		h, first := withPath(t)
 		random, leases := rand.New(rand.NewPCG(seed, 0)), []*Lease{first, h.acquire("b"), h.acquire("c"), h.acquire("d")}
-		h.core.InCrowd(seed%2 == 0)
+		h.core.doors.SetCrowd(seed%2 == 0)
 		answerConnection := func(status wire.Status) {
 			if !h.core.connected {
 				return
@@ -27,11 +27,11 @@ func TestNoAppendIsLeftWaitingOnceTheDoorIsWell(t *testing.T) {
 			}
 			if h.probes > 0 {
 				h.probes = 0
-				h.core.Probed(true)
+				h.probed(true)
 			}
 		}
 		answerPath := func() {
-			if sent := h.datagrams(); h.core.path.open && len(sent)+h.pathProbes > 0 {
+			if sent := h.datagrams(); h.open && len(sent)+h.pathProbes > 0 {
 				h.pathProbes = 0
 				h.tell(nil, sent...)
 			}
@@ -39,7 +39,7 @@ func TestNoAppendIsLeftWaitingOnceTheDoorIsWell(t *testing.T) {
 		open := func() {
 			if asked := h.asked; len(asked) > 0 {
 				h.asked, h.onPath = nil, nil
-				h.core.PathOpened(asked[len(asked)-1] && h.core.connected)
+				h.opened(asked[len(asked)-1] && h.core.connected)
 			}
 		}
 		for range 60 {

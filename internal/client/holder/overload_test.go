@@ -11,7 +11,7 @@ import (
 // overloadedCrowd returns a client in a crowd whose last append took a second.
 func overloadedCrowd(t *testing.T) (*pathHarness, *Lease) {
 	h, l := withPath(t)
-	h.core.InCrowd(true)
+	h.core.doors.SetCrowd(true)
 	sent := h.sendOnPath(l)
 	h.passAnswering(time.Second, func() { h.tell(sent) })
 	h.tell(nil, sent...)
@@ -41,28 +41,9 @@ func TestAFullDoorsLossesDoNotSendACrowdToItsConnections(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedCrowdDialsOnlyForADoorThatIsQuickOrOneThatIsGone(t *testing.T) {
-	h, _ := overloadedCrowd(t)
-	h.want("at first", h.core.SharesAnOverload())
-	h.core.InCrowd(false)
-	h.want("a few clients may", !h.core.SharesAnOverload())
-
-	for _, took := range []time.Duration{time.Millisecond, time.Second} {
-		h, l := overloadedCrowd(t)
-		for h.sendOnPath(l); len(h.asked) == 0; {
-			h.pass(time.Millisecond)
-		}
-		h.pass(took)
-		h.core.PathOpened(false)
-		h.want("after another door's answer", h.core.SharesAnOverload() == (took == time.Second), took)
-		h.pass(longestSilence)
-		h.want("after a long silence", !h.core.SharesAnOverload())
-	}
-}
-
 func TestACrowdLeavesADeadDoorWithItsNextAppends(t *testing.T) {
 	h, l := withPath(t)
-	h.core.InCrowd(true)
+	h.core.doors.SetCrowd(true)
 	h.core.Disconnected()
 	h.pass(time.Second)
 	h.want("an idle client waits", len(h.asked) == 0, h.asked)
@@ -73,11 +54,12 @@ func TestACrowdLeavesADeadDoorWithItsNextAppends(t *testing.T) {
 
 func TestACrowdRenewsNoMoreOftenWhenAnswersStop(t *testing.T) {
 	h, _ := withPath(t)
-	h.core.InCrowd(true)
+	h.core.doors.SetCrowd(true)
+	h.reply(h.nextRenewal(), testHold)
 	h.pass(testLease)
 	renewals := len(takeAll(h.harness, (*pb.Request).GetRenew))
 	h.want("three or four in a lease time", renewals == 3 || renewals == 4, renewals)
-	h.want("and it does not dial early", h.core.Expiring() == 0)
+	h.want("and it does not dial early", h.core.doors.Expiring() == 0)
 }
 
 func TestABacklogIsNotBegunOnThePath(t *testing.T) {

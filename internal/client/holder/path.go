@@ -4,13 +4,14 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// A client that sends little sends its small appends as datagrams, on a path to one door. A busy one uses
+// A client that sends little sends its small appends and its renewals as datagrams, on a path to one door. A busy one uses
 // its connection, which makes large packets and has TCP's congestion control. See journal/append-datagrams.md.
 const (
 	// pathWindow bounds the bytes that are unanswered on the path. It is less than TCP sends before its first answer.
@@ -19,7 +20,7 @@ const (
 	busyFor = time.Second
 )
 
-// Paths is the host's means of sending appends as datagrams. Its methods have the rules of a Host's.
+// Paths is the host's means of sending datagrams. Its methods have the rules of a Host's.
 type Paths interface {
 	// OpenPath asks the connection's door for a path, or else another door, and then another at each try.
 	// Core.PathOpened follows if one answers.
@@ -29,86 +30,72 @@ type Paths interface {
 	// SendOnPath is SendAppend, and returns the number of the packet that has the item.
 	SendOnPath(item []byte, slot wire.WindowSlot) (packet uint32)
 	ProbePath() (packet uint32)
-	// RenewOnPath sends a renewal through the path's socket. Its answer goes to Core.Datagram.
-	RenewOnPath(*pb.RenewRequest)
+	// CallOnPath is SendRequest, for a request that a path carries.
+	CallOnPath(id uint64, r *pb.Request)
 }
 
 type path struct {
 	host Paths // nil until there is one
-	open bool
-	own  bool // it leads to the door of the present connection
-	// rerouted says that it has been opened at another door since that connection was made.
-	rerouted bool
 	// crowdedOut says that some lease waits for room on the path, and stranded that one needs the connection.
 	crowdedOut, stranded bool
 	inFlight             wire.WindowSlots
 	bytes                int
 	// limit bounds the appends in flight. A loss halves it, and each limit's worth of answers adds one.
 	limit     float32
-	usedAt    clock.Instant // when the latest append was sent that a path could have carried
 	busyUntil clock.Instant
-	loss      loss
-	slots     [wire.LastWindowSlot + 1]struct {
+	// From rideFrom on, an append takes the rider's next renewal along.
+	rider    *Session // or nil
+	rideFrom clock.Instant
+	loss     loss
+	slots    [wire.LastWindowSlot + 1]struct {
 		batch  batchID
 		packet uint32
 	}
-	opening pathOpening
 }
 
-// UsePaths gives the core the means to send appends as datagrams.
+// UsePaths gives the core the means to send datagrams.
 func (c *Core) UsePaths(host Paths) {
-	if p := &c.path; p.host == nil {
-		p.host, p.usedAt = host, c.now
-		c.reviewPath()
+	if c.path.host = host; c.aborted == nil {
+		c.doors.AllowPaths()
 	}
 }
 
-// UsesDatagrams reports whether the client's appends go on a path, so that it can change doors without a connection.
-func (c *Core) UsesDatagrams() bool { return c.path.opening.proven && c.now >= c.path.busyUntil }
-
-// TooBusyForDatagrams reports whether they pass, but the client has outgrown them. It is then one of a few in any crowd.
-func (c *Core) TooBusyForDatagrams() bool { return c.path.opening.proven && c.now < c.path.busyUntil }
-
-// LostOnlyDatagrams reports whether a path has failed and no other has opened since, while the door is not in doubt.
-func (c *Core) LostOnlyDatagrams() bool {
-	return !c.path.opening.proven && c.overload.datagramsPass && c.watch.unsound == 0 && !c.DoorIsSlow()
-}
-
-// Rerouted reports whether the path leads to another door than the connection's.
-func (c *Core) Rerouted() bool { return c.path.open && c.path.rerouted }
-
-// CanWait reports whether a path to another door carries all that is pending, so that a new connection is not urgent.
-func (c *Core) CanWait() bool {
-	p := &c.path
-	if !c.UsesDatagrams() || c.isExpiring() || p.stranded || c.window.inFlight > p.bytes || p.opening.tries > quickTries && !p.opening.own {
-		return false
-	}
-	for _, call := range c.calls.byID {
-		if call.request.GetRenew() == nil {
-			return false
+// PathOpened says that a new path has replaced the last, and whether it leads to the connection's door.
+func (c *Core) PathOpened(own bool) {
+	c.doors.PathOpened(own)
+	c.path.limit = wire.LastWindowSlot
+	moved := !c.doors.ConnectionWorks()
+	for _, s := range c.sessions { // a renewal also tells the new door where the session's notices go
+		if dropped := s.dropRenewals(sentBy(byPath)); (dropped || s.route.tries > 1 || moved && !c.hasManySessions()) && !s.isStranded() {
+			s.renewBy(byPath)
 		}
 	}
-	return true
+	c.resendCalls(func(call *Call) bool { return call.way == byPath || c.wayForCall(call) == byPath })
+	if moved && c.onConnection() < chooser.LargeFlight {
+		c.rewindConnection()
+	}
+	c.sendAgain(c.path.inFlight)
 }
 
-// doubtsDoor reports whether appends should keep off the connection, since they would have to wait there until the client has dialled another door.
-func (c *Core) doubtsDoor() bool {
-	p := &c.path
-	return c.doorHasFailed() || p.own && p.loss.unanswered > 1 || c.hasLeftDoor()
+// resendOffPath follows the end of a path.
+func (c *Core) resendOffPath() {
+	for _, s := range c.sessions {
+		if s.dropRenewals(sentBy(byPath)) {
+			s.renew()
+		}
+	}
+	c.resendCalls(func(call *Call) bool { return call.way == byPath })
+	c.sendAgain(c.path.inFlight)
 }
 
-func (c *Core) hasLeftDoor() bool { return c.Rerouted() && c.watch.inDoubt() }
-
-// Stranded reports whether the client must leave its door, and has more to send than a path can carry.
-func (c *Core) Stranded() bool {
-	p := &c.path
-	onConnection := c.window.inFlight - p.bytes
-	return c.hasLeftDoor() && (p.stranded || onConnection > 0) || c.Door() == DoorSilent && p.opening.proven && onConnection > pathWindow
+// awaitPathOrNot follows each answer on the path, and each copy that is given up there.
+func (c *Core) awaitPathOrNot() {
+	if c.path.inFlight == 0 && c.calls.onPath == 0 {
+		c.doors.PathIsIdle()
+	}
 }
 
-func (c *Core) prefersConnection() bool { return c.now < c.path.busyUntil && !c.doubtsDoor() }
-
-// way is how a lease's next copy can go.
+// way is how a copy of an append or a call goes.
 type way uint8
 
 const (
@@ -121,17 +108,17 @@ const (
 func (c *Core) wayFor(l *Lease, f *flow) way {
 	p, w := &c.path, &c.window
 	size, onPath := len(w.batches[l.unsent].item), l.inFlight > 0 && l.onPath
-	if size <= datagram.MaxAppends && (onPath || l.inFlight == 0) && !c.prefersConnection() && c.usePath() {
+	hasChoice := c.doors.ConnectionWorks()
+	if size <= datagram.MaxAppends && (onPath || l.inFlight == 0) && (c.now >= p.busyUntil || !hasChoice) && c.doors.UsePath() {
 		room := int(p.limit) - bits.OnesCount32(uint32(p.inFlight))
 		switch {
-		case f.pending > pathWindow && !c.doubtsDoor() && !p.rerouted: // a backlog goes in few packets, and is not begun here
-		case p.loss.unanswered > 1 && p.inFlight != 0: // it would only add to the door's queue, or be sent again
-			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 2*pathWindow
-			return noWay
-		case room > 0 && p.bytes+size <= pathWindow:
+		case f.pending > pathWindow && hasChoice: // a backlog goes in few packets, and is not begun here
+		case room > 0 && p.bytes+size <= pathWindow && (p.inFlight == 0 || !c.doors.PathInDoubt()):
 			return byPath
-		case !p.own && !c.doorTakesNoDatagrams() || c.doubtsDoor(), p.limit < wire.LastWindowSlot && f.pending < pathWindow:
-			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 2*pathWindow
+		case !hasChoice || c.doors.PathInDoubt() || p.limit < wire.LastWindowSlot && f.pending < pathWindow:
+			if p.crowdedOut = true; f.pending > 2*pathWindow {
+				p.busyUntil = c.now.Add(busyFor)
+			}
 			return noWay
 		}
 		p.busyUntil = c.now.Add(busyFor)
@@ -140,10 +127,10 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 		p.stranded = p.stranded || size > datagram.MaxAppends
 		return noWay
 	}
-	if p.stranded = p.stranded && c.doubtsDoor(); onPath {
+	if p.stranded = false; onPath {
 		c.rewind(l)
 	}
-	if onPath || w.inFlight-p.bytes > pathWindow {
+	if onPath || c.onConnection() > pathWindow {
 		p.busyUntil = c.now.Add(busyFor)
 	}
 	return byConnection
@@ -157,12 +144,14 @@ func (c *Core) transmit(at batchID, by way, trip wire.Trip) {
 		tag |= sentAsHead
 	}
 	if b.lease.onPath = by == byPath; by == byConnection {
-		wire.SetTag(b.item, tag)
+		if wire.SetTag(b.item, tag); c.onConnection() == len(b.item) {
+			c.doors.AwaitOnConnection()
+		}
 		c.host.SendAppend(b.item)
 		return
 	}
 	if p.inFlight == 0 {
-		c.awaitPath()
+		c.doors.AwaitOnPath(true)
 	}
 	// Each copy takes another slot. The answer to the last would otherwise pass for a very quick one to this, and all later answers for a queue.
 	b.slot = (b.lastSlot + 1 + wire.WindowSlot(bits.TrailingZeros32(bits.RotateLeft32(^uint32(p.inFlight|1), -1-int(b.lastSlot))))) & wire.LastWindowSlot
@@ -170,6 +159,9 @@ func (c *Core) transmit(at batchID, by way, trip wire.Trip) {
 	p.inFlight, p.bytes = p.inFlight|b.slot.Bit(), p.bytes+len(b.item)
 	wire.SetTag(b.item, tag|b.slot.Tag())
 	p.slots[b.slot].batch, p.slots[b.slot].packet = at, p.host.SendOnPath(b.item, b.slot)
+	if p.rider != nil && c.now >= p.rideFrom {
+		c.ride()
+	}
 }
 
 // freeSlot is a part of land.
@@ -181,6 +173,7 @@ func (c *Core) freeSlot(b *batch) {
 	} else if p.inFlight == 0 {
 		c.stop(&p.loss.timer)
 	}
+	c.awaitPathOrNot()
 }
 
 // sendAgain sends all that is pending of the leases which have copies in these slots.
@@ -200,14 +193,4 @@ func (c *Core) sendAgain(slots wire.WindowSlots) {
 // batchIn returns the batch in the lowest of the slots.
 func (c *Core) batchIn(slots wire.WindowSlots) *batch {
 	return &c.window.batches[c.path.slots[bits.TrailingZeros32(uint32(slots))].batch]
-}
-
-// awaitsConnection reports whether anything is waiting that no datagram can carry.
-func (c *Core) awaitsConnection() bool {
-	for id := range c.calls.byID {
-		if id&plainCall != 0 {
-			return true
-		}
-	}
-	return c.path.stranded || c.window.inFlight > c.path.bytes
 }

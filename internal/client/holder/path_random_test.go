@@ -38,7 +38,7 @@ func (d *randomDoor) replyOnPath(frames []byte) {
 	for _, a := range d.held {
 		r.Held |= wire.WindowSlotOf(a.Tag).Bit()
 	}
-	if d.core.path.open && !d.chance(0.1) {
+	if d.open && !d.chance(0.1) {
 		d.core.PathReply(r)
 	}
 }
@@ -76,7 +76,7 @@ func (d *randomDoor) step() {
 	if asked := d.asked; len(asked) > 0 && !d.chance(0.7) {
 		d.asked, d.onPath = nil, nil
 		d.forget(true)
-		d.core.PathOpened(asked[d.IntN(len(asked))] && d.core.connected)
+		d.opened(asked[d.IntN(len(asked))] && d.core.connected)
 	}
 	for range len(d.held) {
 		if len(d.held) > 0 && !d.chance(0.3) {
@@ -91,7 +91,7 @@ func (d *randomDoor) step() {
 	}
 	if d.probes > 0 && d.core.connected {
 		d.probes = 0
-		d.core.probed(wire.Probed{HasLeader: true, HoldsAppends: true})
+		d.probedWith(wire.Probed{HasLeader: true, HoldsAppends: true})
 	}
 	for _, r := range takeAll(d.harness, (*pb.Request).GetRenew) {
 		d.reply(r, testHold)
@@ -102,7 +102,7 @@ func TestEveryAppendIsStoredOnceTheTroubleEnds(t *testing.T) {
 	for seed := range uint64(6000) {
 		h, l := withPath(t)
 		d := &randomDoor{pathHarness: h, Rand: rand.New(rand.NewPCG(seed, 0)), trouble: []float64{1, 0.1, 1}[seed%3], next: map[wire.ShardID]wire.Seq{}}
-		h.core.InCrowd(seed%2 == 0)
+		h.core.doors.SetCrowd(seed%2 == 0)
 		leases, appended := []*Lease{l, h.acquire("b"), h.acquire("c"), h.acquire("d")}, 0
 		for range d.IntN(200) {
 			for range []int{0, 0, 1, 1, 2, 40}[d.IntN(3+int(seed%4))] {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -15,12 +16,21 @@ type pathHarness struct {
 	asked              []bool // whether each request for a path was to the connection's door
 	packets            uint32
 	onPath             []wire.Ack
-	renewals           []*pb.RenewRequest
+	open               bool
 	pathProbes, closes int
 }
 
 func (h *pathHarness) OpenPath(own bool, _ int) { h.asked = append(h.asked, own) }
-func (h *pathHarness) ClosePaths()              { h.closes++ }
+func (h *pathHarness) ClosePaths()              { h.closes, h.open = h.closes+1, false }
+
+func (h *pathHarness) opened(own bool) {
+	h.open = true
+	h.core.PathOpened(own)
+}
+
+func (h *pathHarness) CallOnPath(id uint64, r *pb.Request) {
+	h.requests = append(h.requests, sentRequest{id, r, true})
+}
 
 func (h *pathHarness) ProbePath() uint32 {
 	h.pathProbes, h.packets = h.pathProbes+1, h.packets+1
@@ -46,7 +56,7 @@ func newPathHarness(t *testing.T) (*pathHarness, *Lease) {
 
 func withPath(t *testing.T) (*pathHarness, *Lease) {
 	h, l := newPathHarness(t)
-	h.core.PathOpened(true)
+	h.opened(true)
 	return h, l
 }
 
@@ -61,6 +71,9 @@ func (h *pathHarness) tell(held []wire.Ack, stored ...wire.Ack) {
 	for _, a := range held {
 		r.Held |= wire.WindowSlotOf(a.Tag).Bit()
 	}
+	if len(stored) == 0 {
+		r.Frames = datagram.AppendFrame(nil, wire.TypeProbed, wire.Probed{HasLeader: true}.AppendTo)
+	}
 	for _, a := range stored {
 		a.Status = wire.Stored
 		r.Frames = datagram.AppendFrame(r.Frames, wire.TypeAcks, a.AppendTo)
@@ -73,7 +86,7 @@ func (h *pathHarness) passAnswering(d time.Duration, onProbe func()) {
 	for ; d > 0; d -= time.Millisecond {
 		probes, pathProbes := h.probes, h.pathProbes
 		if h.pass(time.Millisecond); h.probes > probes {
-			h.core.Probed(true)
+			h.probed(true)
 		}
 		if h.pathProbes > pathProbes {
 			onProbe()
@@ -89,7 +102,7 @@ func TestNoAppendWaitsForAPathThatNeverOpens(t *testing.T) {
 		h.ack(wire.Stored, sent...)
 		h.pass(100 * time.Millisecond)
 	}
-	h.want("ever fewer requests for one", len(h.asked) > 0 && len(h.asked) < 8 && !h.core.UsesDatagrams(), h.asked)
+	h.want("ever fewer requests for one", len(h.asked) > 0 && len(h.asked) < 8 && !h.core.doors.DatagramsPass(), h.asked)
 }
 
 func TestAnAppendThatIsOnlyLateIsNotSentAgain(t *testing.T) {
@@ -126,18 +139,31 @@ func TestAnAppendThatWasOvertakenIsNotLost(t *testing.T) {
 	h.want("no further copy", len(h.onPath) == 0)
 }
 
+// lose has the door lack what is on the path, and returns how many appends that was.
+func (h *pathHarness) lose() int {
+	lost := len(h.datagrams())
+	h.tell(nil)
+	h.pass(overtakenFor + h.core.doors.Distance())
+	return lost
+}
+
+// storeOnConnection also waits until the client would use its path again.
+func (h *pathHarness) storeOnConnection(appends int) {
+	h.Helper()
+	sent := h.copies()
+	h.want("all on the connection, in order", len(sent) == appends && len(h.onPath) == 0 && sent[0].Seq+wire.Seq(appends-1) == sent[appends-1].Seq, sent)
+	h.ack(wire.Stored, sent...)
+	h.passAnswering(busyFor, func() {})
+}
+
 func TestLossHalvesWhatIsInFlightAndThenEndsThePath(t *testing.T) {
 	h, l := withPath(t)
 	h.send(l, 20)
-	for _, want := range []int{20, 15, 7} {
-		h.want("the appends in flight", len(h.datagrams()) == want && len(h.appends) == 0, want)
-		h.tell(nil)
-		h.pass(overtakenFor)
-	}
-	sent := h.copies()
-	h.want("all on the connection", len(sent) == 20 && sent[0].Seq == 1 && h.closes == 1 && !h.core.UsesDatagrams(), sent)
-	h.ack(wire.Stored, sent...)
-	h.pass(firstPathBackoff / 2)
+	h.want("the appends in flight", h.lose() == 20 && h.lose() == 15)
+	h.storeOnConnection(20)
+	h.send(l, 20)
+	h.want("fewer still", h.lose() == 7 && h.closes == 1 && !h.core.doors.DatagramsPass())
+	h.storeOnConnection(20)
 	h.want("no new path yet", len(h.asked) == 0)
 	h.pass(firstPathBackoff / 2)
 	h.want("a new path later", len(h.asked) > 0)
@@ -176,10 +202,10 @@ func TestAppendsGoOnThroughAnotherDoorWithNoConnection(t *testing.T) {
 	h.core.Disconnected()
 	h.pass(0)
 	h.want("a request to another door", len(h.asked) == 1 && !h.asked[0], h.asked)
-	h.core.PathOpened(false)
+	h.opened(false)
 	h.tell(nil, h.datagrams()...)
 	h.wantOutcomes(Stored)
-	h.want("no hurry", h.core.CanWait() && h.core.Rerouted())
+	h.want("no hurry", h.core.CanWait())
 	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxAppends)}) == nil)
 	h.want("a hurry for the large one", !h.core.CanWait())
 	h.core.Connected()
@@ -194,7 +220,7 @@ func TestASilentDoorIsLeftAndOneThatStallsIsNot(t *testing.T) {
 	h.want("no move yet", len(h.asked) == 0 && len(h.datagrams()) == 1)
 	h.pass(100 * time.Millisecond)
 	h.want("a request to another door", len(h.asked) > 0 && !h.asked[0], h.asked)
-	h.core.PathOpened(false)
+	h.opened(false)
 	h.want("the append there", len(h.datagrams()) == 1)
 }
 
@@ -206,7 +232,7 @@ func TestAnswersOnThePathDoNotHideAStalledConnection(t *testing.T) {
 		h.tell(nil, h.datagrams()...)
 		h.pass(10 * time.Millisecond)
 	}
-	h.want("a silent door", h.core.Door() == DoorSilent)
+	h.want("a silent door", h.core.doors.Door() == chooser.Silent)
 }
 
 func TestAnAppendThatNeverPassesLeavesThePathThoughOthersDo(t *testing.T) {
@@ -240,7 +266,7 @@ func TestALeaseThatWaitsForRoomGetsItThoughNoReplyComes(t *testing.T) {
 
 func TestABusyClientUsesItsConnectionThoughItsDoorTakesNoDatagrams(t *testing.T) {
 	h, l := newPathHarness(t)
-	h.core.PathOpened(false)
+	h.opened(false)
 	h.pass(time.Second)
 	h.want("all on the connection", len(h.send(l, 100)) == 100)
 }
@@ -248,55 +274,49 @@ func TestABusyClientUsesItsConnectionThoughItsDoorTakesNoDatagrams(t *testing.T)
 func TestAnOldPathIsReplacedAtAnyDoor(t *testing.T) {
 	for _, own := range []bool{true, false} {
 		h, l := newPathHarness(t)
-		h.core.PathOpened(own)
+		h.opened(own)
 		h.send(l, 1)
-		h.core.ReplacePath()
+		h.core.doors.ReplacePath()
 		h.pass(0)
 		h.want("the append on the connection, and a request", h.closes == 1 && len(h.copies()) == 1 && len(h.asked) == 1, own)
 	}
 }
 
+// failTwice leaves the path one failure from its end.
+func (h *pathHarness) failTwice(l *Lease) {
+	h.send(l, 1)
+	h.want("two copies on the path", h.lose()+h.lose() == 2 && h.closes == 0)
+	h.storeOnConnection(1)
+}
+
 func TestAPathThatFollowsAFailedOneEndsAtItsFirstLoss(t *testing.T) {
 	h, l := withPath(t)
-	lose := func(times int) {
+	h.failTwice(l)
+	for closes := 1; closes <= 2; closes++ {
 		h.send(l, 1)
-		for range times {
-			h.want("a copy on the path", len(h.datagrams()) == 1)
-			h.tell(nil)
-			h.pass(overtakenFor + h.core.path.loss.roundTrip)
+		h.want("one loss ends it", h.lose() == 1 && h.closes == closes)
+		for h.storeOnConnection(1); len(h.asked) == 0; {
+			h.passCalmly(l, time.Millisecond)
 		}
-		sent := h.copies()
-		h.want("a copy on the connection", len(sent) == 1)
-		h.ack(wire.Stored, sent...)
+		h.asked = nil
+		h.opened(true)
 	}
-	lose(3)
-	for len(h.asked) == 0 {
-		h.pass(time.Millisecond)
-	}
-	h.core.PathOpened(true)
-	lose(1)
 }
 
 func TestAnOpeningThatWasHeldUpIsNotTakenForDistance(t *testing.T) {
 	h, l := newPathHarness(t)
 	h.pass(3 * time.Second)
-	h.core.PathOpened(true)
+	h.opened(true)
 	h.send(l, 1)
 	h.passAnswering(time.Second, func() {})
-	h.want("several probes", h.pathProbes >= silentProbes, h.pathProbes)
+	h.want("several probes", h.pathProbes >= 3, h.pathProbes)
 }
 
-func TestALateReplyDoesNotSaveAPathThatHasFailedTwice(t *testing.T) {
+func TestAPathThatHasFailedTwiceIsLeftAtItsFirstSilence(t *testing.T) {
 	h, l := withPath(t)
+	h.failTwice(l)
 	h.send(l, 1)
-	for range 2 {
-		h.datagrams()
-		h.tell(nil)
-		h.pass(overtakenFor)
-	}
-	h.passAnswering(overdueAfter+10*time.Millisecond, func() {})
-	h.want("an open path", h.closes == 0)
-	h.tell(h.datagrams())
+	h.passAnswering(chooser.OverdueAfter+20*time.Millisecond, func() {})
 	h.want("a copy on the connection", len(h.copies()) == 1 && h.closes == 1)
 }
 
@@ -332,10 +352,10 @@ func TestASilentDoorGetsFewPackets(t *testing.T) {
 func TestAStallOfTheClientDelaysItsFailoverByLittleMoreThanItsLength(t *testing.T) {
 	const stall = 300 * time.Millisecond
 	h, l := withPath(t)
-	h.core.InCrowd(true)
+	h.core.doors.SetCrowd(true)
 	h.send(l, 1)
 	h.boot = h.boot.Add(stall)
 	h.pass(2 * stall)
-	h.pass(overdueAfter)
+	h.pass(chooser.OverdueAfter)
 	h.want("a request to another door", len(h.asked) > 0)
 }

@@ -16,10 +16,10 @@ func TestAPublishCrossesASlowLinkOnceAndRenewalsPassIt(t *testing.T) {
 	copiesWhile := func(door wire.Probed) (copies int) {
 		for range 600 {
 			h.pass(100 * time.Millisecond)
-			h.core.probed(door)
+			h.probedWith(door)
 			for _, r := range passed {
 				update := &pb.SessionUpdate{HoldMs: uint32(testHold.Milliseconds())}
-				h.core.SideRenewalAnswered(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: update}})
+				h.core.CopyAnswered(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: update}})
 			}
 		}
 		for _, r := range h.requests {

@@ -41,5 +41,5 @@ func (s *Session) isFlushing() (flushing bool) {
 		r.waiter = waiter
 		unheeded = unheeded || c.now.Sub(r.free) >= s.duration || waited >= longestFlush*s.duration
 	}
-	return flushing && !unheeded && c.connected
+	return flushing && !unheeded && (c.connected || c.doors.PathWorks())
 }

@@ -11,7 +11,6 @@ const (
 	// A copy that the door no longer holds is taken for lost if the service answers other things this
 	// long after it was sent.
 	forgottenAfter = 3 * time.Second
-	sweepEvery     = time.Second
 )
 
 var (
@@ -75,12 +74,11 @@ func (c *Core) Ack(ack wire.Ack) {
 		if f.pace.Answered(took); b.slot == 0 { // a datagram overtakes the connection
 			f.passedUpTo = max(f.passedUpTo, b.sentAt)
 		}
-		c.noteAnswer(b, took-min(f.pace.Quickest(), farthestTrip))
+		c.doors.Answered(b.sentAt)
 	}
 	switch ack.Status {
 	case wire.Stored:
 		f.storedAt, f.turnedBack = c.now, false
-		c.noteStored(slot)
 		for b.lease != nil && !w.batches[l.head].rejected {
 			c.answer(l, Stored, nil)
 		}
@@ -132,14 +130,10 @@ func (c *Core) send(l *Lease) {
 		return
 	}
 	for l.unsent != none && c.maySend(f) {
-		wasIdle := w.inFlight == 0 // before wayFor takes any copies back
 		by := c.wayFor(l, f)
 		if by == noWay {
 			w.enlist(l)
 			return
-		}
-		if wasIdle {
-			c.beginWait()
 		}
 		at, b := l.unsent, &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
@@ -226,7 +220,7 @@ func (c *Core) sweepForgotten() {
 		return
 	}
 	for at := range c.window.batches {
-		if b := &c.window.batches[at]; b.inFlight && b.slot == 0 && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.servedAt().Sub(b.sentAt) > forgottenAfter {
+		if b := &c.window.batches[at]; b.inFlight && b.slot == 0 && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.doors.ServedAt().Sub(b.sentAt) > forgottenAfter {
 			c.refused(b)
 			c.send(b.lease)
 		}

@@ -74,7 +74,7 @@ func TestCopiesAreResentOnlyWhenThatCanHelp(t *testing.T) {
 	for range 2 {
 		h.reply(h.nextRenewal(), testHold)
 	}
-	h.core.Probed(true)
+	h.probed(true)
 	h.passAnswering(4*time.Second+sweepEvery, true)
 	h.want("when the door holds none, and the service answers other things", slices.Equal(h.copies(), copies))
 }

@@ -1,13 +1,13 @@
 package holder
 
 import (
-	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// The sender decides when an append goes. These are its inputs from the rest of the core, and seam.go has its outputs.
+// The sender decides when an append goes. These are its inputs from the rest of the core.
 
 func (c *Core) initSender() {
 	c.window.batches = make([]batch, 1) // batchID 0 stands for none
@@ -16,7 +16,6 @@ func (c *Core) initSender() {
 
 // senderMoved follows a change of door.
 func (c *Core) senderMoved() {
-	c.window.trips = trips{}
 	for _, f := range c.window.flows {
 		f.turnedBack = false
 		f.pace.Moved()
@@ -53,11 +52,12 @@ func (c *Core) senderFrame(t wire.Type, body []byte) (err error) {
 	return nil
 }
 
-func (c *Core) isPaced() bool {
-	return slices.ContainsFunc(c.window.flows, func(f *flow) bool { return f.pace.Paused() })
+// senderMeasured takes how long the quickest answers take.
+func (c *Core) senderMeasured(distance time.Duration) {
+	for _, f := range c.window.flows {
+		f.pace.Measured(distance)
+	}
 }
-
-func (c *Core) senderLost() {}
 
 // doorHoldsNothingBefore says that the door has answered or dropped every append that the connection took before then.
 func (c *Core) doorHoldsNothingBefore(at clock.Instant) {

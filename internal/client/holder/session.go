@@ -32,6 +32,7 @@ type Session struct {
 	hinted       bool // a notice came during the fetch, whose reply may be older
 
 	validity   validity
+	route      route
 	extensions uint64
 
 	leases    map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
@@ -68,7 +69,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		return s
 	}
 	s.validity.renewal.fire, s.validity.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
-	s.validity.bypass.timer.fire, s.validity.sideRenewal.timer.fire = s.sendCopy, s.sendSideRenewal
+	s.checkConnectionLater()
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)
@@ -78,9 +79,9 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		if u.GetSession() == nil {
 			return true
 		}
-		s.id, s.epoch, s.phase, s.command = u.Session, u.Epoch, open, nil
+		s.id, s.epoch, s.phase, sent.call, s.command = u.Session, u.Epoch, open, s.command, nil
 		s.tell(Event{Kind: Opened})
-		s.confirmConnected(sent, u)
+		s.confirmCall(sent, u)
 		s.sendCommand()
 		return false
 	})
@@ -174,8 +175,7 @@ func (s *Session) sendClose() {
 func (s *Session) stopCalls() {
 	s.core.Cancel(s.command)
 	s.core.Cancel(s.fetch)
-	s.dropRenewals()
-	s.stopCopies(s.validity.number)
+	s.dropRenewals(func(renewal) bool { return true })
 	s.core.stop(&s.validity.renewal)
 	s.core.stop(&s.validity.expiry)
 }
@@ -192,7 +192,9 @@ func (s *Session) end(cause error) {
 	}
 	s.phase, s.err = ended, cause
 	s.stopCalls()
-	delete(c.bySecret, s.secret)
+	if delete(c.bySecret, s.secret); len(c.bySecret) == 0 {
+		c.doors.Confirmed(0)
+	}
 	if len(c.sessions) >= 2*len(c.bySecret) { // a search for each would make closing them all quadratic
 		c.sessions = slices.DeleteFunc(c.sessions, hasEnded)
 	}
@@ -231,6 +233,10 @@ func (s *Session) Refusal() error {
 
 // call sends a request about the session, and ends the session if the service refuses it for good.
 func (s *Session) call(r *pb.Request, reply func(*pb.SessionUpdate) (again bool)) *Call {
+	return s.core.start(s.newCall(r, reply))
+}
+
+func (s *Session) newCall(r *pb.Request, reply func(*pb.SessionUpdate) (again bool)) *Call {
 	call := &Call{request: r, resendAfter: resendCommandAfter}
 	call.reply = func(r *pb.Response, err error) bool {
 		switch {
@@ -242,7 +248,7 @@ func (s *Session) call(r *pb.Request, reply func(*pb.SessionUpdate) (again bool)
 		}
 		return call.resendAfter > 0
 	}
-	return s.core.start(call)
+	return call
 }
 
 func (s *Session) tell(e Event) {

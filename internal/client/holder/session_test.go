@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -174,5 +175,5 @@ func TestAnIdleSessionWithALongLeaseSoonNoticesASilentDoor(t *testing.T) {
 	h.core.Open(7, time.Hour, "waiter", nil)
 	h.reply(take(h, (*pb.Request).GetOpenSession), 54*time.Minute)
 	h.pass(15 * time.Second)
-	h.want("a silent door", h.core.Door() == DoorSilent)
+	h.want("a silent door", h.core.doors.Door() == chooser.Silent)
 }

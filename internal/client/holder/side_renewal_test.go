@@ -15,7 +15,7 @@ func (h *harness) answerSideRenewalsFor(d time.Duration, probed wire.Probed) (n 
 	for end := h.boot.Add(d); h.boot < end; h.pass(100 * time.Millisecond) {
 		_ = h.core.Frame(wire.TypeProbed, probed.AppendTo(nil))
 		for _, r := range sideRenewals {
-			h.core.SideRenewalAnswered(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}}})
+			h.core.CopyAnswered(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}}})
 		}
 		n, sideRenewals = n+len(sideRenewals), nil
 	}
@@ -27,9 +27,9 @@ var stillArriving = wire.Probed{HasLeader: true, HoldsAppends: true, Receiving: 
 func TestARenewalBehindOwnAppendsUsesASideConnection(t *testing.T) {
 	h := newHarness(t)
 	h.fill(h.acquire("a"))
-	sideRenewals := h.answerSideRenewalsFor(2*longestBypass, stillArriving)
+	sideRenewals := h.answerSideRenewalsFor(2*longestStranding, stillArriving)
 	h.want("it was never suspended", h.count(Suspended) == 0)
-	h.want("it renewed at about its usual pace", sideRenewals <= int(2*longestBypass/(testLease/5)), sideRenewals)
+	h.want("it renewed at about its usual pace", sideRenewals <= int(2*longestStranding/(testLease/5)), sideRenewals)
 }
 
 func TestOtherLateRenewalsUseNoSideConnection(t *testing.T) {
@@ -46,7 +46,7 @@ func TestOtherLateRenewalsUseNoSideConnection(t *testing.T) {
 func TestSideRenewalsAloneKeepASessionOnlySoLong(t *testing.T) {
 	h := newHarness(t)
 	h.fill(h.acquire("a"))
-	h.answerSideRenewalsFor(longestBypass+testLease, wire.Probed{Receiving: true})
+	h.answerSideRenewalsFor(longestStranding+testLease, wire.Probed{Receiving: true})
 	h.want("it is suspended", h.session.Remaining() == 0, h.session.Remaining())
 }
 
@@ -55,10 +55,10 @@ func TestARenewalIsNotLeftBehindTheClientsOwnPages(t *testing.T) {
 	sideRenewals := 0
 	h.core.UseSideRenewals(func(*pb.RenewRequest) { sideRenewals++ })
 	h.acquire("a")
-	h.core.delay.sample(testLease/4, h.boot)
+	h.core.doors.LateTimer(testLease / 4 / 2)
 	for range testHold / wire.Beat {
-		h.core.Carrying()
-		h.core.Probed(true)
+		h.core.doors.Carrying()
+		h.probed(true)
 		h.pass(wire.Beat)
 	}
 	h.want("it is sent in both other ways before the lease's end", len(h.datagrams) >= 10 && sideRenewals >= 2, len(h.datagrams), sideRenewals)

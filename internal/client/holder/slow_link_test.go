@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -12,14 +13,14 @@ import (
 func (h *harness) download(gaps []time.Duration) (moves, copies int) {
 	h.core.Call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{}}}, 0, func(*pb.Response, error) {})
 	for piece := 0; piece < len(gaps) && moves < 20; piece++ {
-		for end := h.boot.Add(gaps[piece]); h.boot < end && h.core.Door() != DoorSilent; {
+		for end := h.boot.Add(gaps[piece]); h.boot < end && h.core.doors.Door() != chooser.Silent; {
 			h.pass(time.Millisecond)
 		}
-		if h.core.Door() == DoorSilent {
+		if h.core.doors.Door() == chooser.Silent {
 			h.core.Connected()
 			moves, piece = moves+1, -1
 		} else {
-			h.core.Carrying()
+			h.core.doors.Carrying()
 		}
 	}
 	return moves, len(takeAll(h, (*pb.Request).GetRead))

@@ -17,15 +17,8 @@ import (
 // A confirmation says "as of version V, you have hold more". It extends nothing until V is
 // applied, since one of the changes up to V may revoke a lease.
 
-const (
-	longestRenewalRetry = time.Second
-	// A door that has failed passes on no notice of a grant or a recall, and only a renewal shows that to an idle client.
-	longestRenewalGap = 10 * time.Second
-	// A trip that takes longer than farthestTrip is slow for load, and not for distance.
-	farthestTrip = 400 * time.Millisecond
-	// Renewals that await a reply, and confirmations that await changes, are each kept up to this many.
-	keptRenewals = 8
-)
+// Renewals that await a reply, and confirmations that await changes, are each kept up to this many.
+const keptRenewals = 8
 
 // validity says until when a session holds its leases, and has the renewals that may extend that.
 type validity struct {
@@ -41,8 +34,6 @@ type validity struct {
 	waiting       []confirmation
 
 	renewal, expiry timer
-	bypass          bypass
-	sideRenewal     sideRenewal
 }
 
 type renewal struct {
@@ -72,65 +63,6 @@ func (s *Session) stamp(number uint64) renewal {
 	return renewal{number: number, steps: s.validity.steps, sentAt: s.core.now}
 }
 
-// renew sends a renewal. Each try has a new number, so that its confirmation counts from this try.
-func (s *Session) renew() {
-	c, v := s.core, &s.validity
-	if s.phase != open && s.phase != flushing {
-		return
-	}
-	if s.awaitConfirmation(); !c.connected && !s.mayBypass() {
-		return // Connected renews
-	}
-	retry := min(s.duration/6, longestRenewalRetry)
-	if c.reliesOnDatagrams() && !s.isBehindOwnTraffic() {
-		retry = s.duration / 3 // its copies are tries enough
-	} else if !s.isBehindOwnTraffic() {
-		retry = min(c.stretch(retry), s.renewalGap())
-	}
-	c.set(&v.renewal, c.now.Add(c.jitter(retry)))
-	late := !c.connected || len(v.unanswered) > 0
-	blocked := !c.connected || late && c.isCrowded()
-	if blocked && !s.mayBypass() {
-		return
-	}
-	v.number++
-	s.tell(Event{Kind: Renewing})
-	r := s.stamp(v.number)
-	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, Flushing: s.isFlushing(),
-		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
-	onPath := s.renewsOnPath()
-	if onPath {
-		c.path.host.RenewOnPath(request)
-	}
-	if s.mayBypass() {
-		s.copyIfLate(r, request, late && !onPath)
-	}
-	if blocked || onPath {
-		return
-	}
-	r.call = s.call(&pb.Request{Body: &pb.Request_Renew{Renew: request}}, func(u *pb.SessionUpdate) bool {
-		s.confirmConnected(r, u)
-		return false
-	})
-	r.call.resendAfter = 0
-	v.unanswered = c.keepRenewal(v.unanswered, r)
-	s.renewOnSideIfStuck(request)
-}
-
-// distance returns how long the quickest answers take. A far client has used up much of a short lease by the time that
-// one comes, so it must do everything for that lease sooner. It is zero in a crowd, which must not add to its own load.
-func (c *Core) distance() time.Duration {
-	if c.overload.inCrowd {
-		return 0
-	}
-	return min(c.quickestTrip(), farthestTrip)
-}
-
-// renewalGap returns the usual time from one renewal to the next.
-func (s *Session) renewalGap() time.Duration {
-	return max(s.duration/3-s.core.distance()/2, s.duration/6)
-}
-
 // keepRenewal adds to a list that awaits replies. A full one keeps the oldest, which a slow service
 // answers first, and the newest, which are worth most.
 func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
@@ -141,33 +73,11 @@ func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
 	return append(list, r)
 }
 
-// confirmConnected takes the connection's reply to a renewal, or to the open, which is renewal 0.
-func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
-	c, v := s.core, &s.validity
-	v.bypass.connectedAt = c.now
-	if !c.watch.leaderless || c.window.inFlight == 0 { // a door that is cut off relays renewals, but not appends
-		c.led()
-	}
-	if !c.Rerouted() {
-		c.delay.answered(r.sentAt, c.now)
-	}
-	s.noteAnswerTo(r.sentAt)
-	c.senderTrip(c.now.Sub(r.sentAt))
-	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
-		c.Cancel(v.unanswered[0].call)
-		v.unanswered = slices.Delete(v.unanswered, 0, 1)
-	}
-	s.confirm(r, u)
-}
-
 // confirm takes a confirmation, whichever way it came.
 func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
-	v.heard, c.watch.lease, c.watch.hurried = max(v.heard, r.number), 0, false
-	s.stopCopies(r.number)
-	if r.number == v.number {
-		c.stop(&v.sideRenewal.timer)
-	}
+	v.heard = max(v.heard, r.number)
+	s.noteConfirmed(r.number)
 	hold := min(time.Duration(u.GetHoldMs())*time.Millisecond, s.duration)
 	next := c.now.Add(firstRetry)
 	if hold > 0 && r.steps == v.steps {
@@ -176,7 +86,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 		}
 		v.hold = hold
 		v.waiting = append(v.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
-		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.renewalGap(), hold/2, longestRenewalGap))), min(s.duration, 3*longestRenewalGap)/renewalSlots)
+		next = s.nextRenewal(r, hold, u)
 	}
 	// A later try may still be on its way, and then its timer stands. But after an outage that try
 	// is old too, so its reply brings the next one at once.
@@ -231,12 +141,4 @@ func (s *Session) distrustClock() {
 		s.suspend()
 		s.renew()
 	}
-}
-
-func (s *Session) dropRenewals() {
-	for _, r := range s.validity.unanswered {
-		s.core.Cancel(r.call)
-	}
-	s.validity.unanswered = nil
-	s.core.stop(&s.validity.sideRenewal.timer)
 }

@@ -4,16 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/chooser"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // passAnswering lets time pass while the door answers each probe at once.
-func (h *harness) passAnswering(d time.Duration, hasLeader bool) (worst Door) {
-	for end := h.boot.Add(d); h.boot < end; worst = max(worst, h.core.Door()) {
+func (h *harness) passAnswering(d time.Duration, hasLeader bool) (worst chooser.Door) {
+	for end := h.boot.Add(d); h.boot < end; worst = max(worst, h.core.doors.Door()) {
 		probes := h.probes
 		if h.pass(time.Millisecond); h.probes > probes {
-			h.core.Probed(hasLeader)
+			h.probed(hasLeader)
 		}
 	}
 	return worst
@@ -37,37 +38,37 @@ func TestADoorThatIsStillReceivingIsNeitherSilentNorStuck(t *testing.T) {
 	h.send(h.acquire("a"), 1)
 	for range 2 * stuckAfter / wire.Beat {
 		h.pass(wire.Beat)
-		h.core.probed(wire.Probed{HasLeader: true, HoldsAppends: true, Receiving: true})
-		h.want("well, and probed only once", h.core.Door() == DoorWell && h.probes <= 1)
+		h.probedWith(wire.Probed{HasLeader: true, HoldsAppends: true, Receiving: true})
+		h.want("well, and probed only once", h.core.doors.Door() == chooser.Well && h.probes <= 1)
 	}
 	h.pass(time.Second)
-	h.want("silent once that stops", h.core.Door() == DoorSilent)
+	h.want("silent once that stops", h.core.doors.Door() == chooser.Silent)
 }
 
 func TestASilentDoorIsNoticed(t *testing.T) {
 	h := newHarness(t)
 	copies := h.send(h.acquire("a"), 1)
-	h.pass(overdueAfter + probeTimeout)
-	h.want("silent", h.core.Door() == DoorSilent && h.probes == 1)
+	h.pass(chooser.OverdueAfter + chooser.ProbeTimeout)
+	h.want("silent", h.core.doors.Door() == chooser.Silent && h.probes == 1)
 	h.ack(wire.Stored, copies...)
-	h.core.Probed(true)
-	h.want("well again", h.core.Door() == DoorWell)
+	h.probed(true)
+	h.want("well again", h.core.doors.Door() == chooser.Well)
 }
 
 func TestASlowDoorIsGivenLonger(t *testing.T) {
 	h := newHarness(t)
 	h.send(h.acquire("a"), 1)
-	h.pass(overdueAfter + 180*time.Millisecond)
-	h.core.Probed(true)
+	h.pass(chooser.OverdueAfter + 180*time.Millisecond)
+	h.probed(true)
 	h.pass(600 * time.Millisecond)
-	h.want("not silent", h.core.Door() == DoorWell && h.probes == 2)
+	h.want("not silent", h.core.doors.Door() == chooser.Well && h.probes == 2)
 }
 
 func TestAnElectionIsSatOutAndALongerWaitIsNot(t *testing.T) {
 	h := newHarness(t)
 	h.send(h.acquire("a"), 1)
-	h.want("an election", h.passAnswering(500*time.Millisecond, false) == DoorWell)
-	h.want("a longer wait", h.passAnswering(200*time.Millisecond, false) == DoorCutOff)
+	h.want("an election", h.passAnswering(500*time.Millisecond, false) == chooser.Well)
+	h.want("a longer wait", h.passAnswering(200*time.Millisecond, false) == chooser.CutOff)
 	h.passAnswering(15*time.Second, false)
 	h.want("few probes in an outage", h.probes < 25, h.probes)
 }
@@ -75,17 +76,17 @@ func TestAnElectionIsSatOutAndALongerWaitIsNot(t *testing.T) {
 func TestADoorThatClaimsALeaderAndAnswersNothingIsLeft(t *testing.T) {
 	h := newHarness(t)
 	h.send(h.acquire("a"), 1)
-	h.want("at first", h.passAnswering(stuckAfter, true) == DoorWell)
-	h.want("later", h.passAnswering(2*time.Second, true) == DoorCutOff)
+	h.want("at first", h.passAnswering(stuckAfter, true) == chooser.Well)
+	h.want("later", h.passAnswering(2*time.Second, true) == chooser.CutOff)
 }
 
 func TestADoorHasTimeForItsBacklogWhenAnOutageEnds(t *testing.T) {
 	h := newHarness(t)
 	h.send(h.acquire("a"), 1)
-	h.want("in the outage", h.passAnswering(15*time.Second, false) == DoorCutOff)
-	h.passAnswering(probeEveryInOutage, true)
-	h.want("after it", h.passAnswering(stuckAfter-probeEveryInOutage, true) == DoorWell)
-	h.want("still no answer", h.passAnswering(2*time.Second, true) == DoorCutOff)
+	h.want("in the outage", h.passAnswering(15*time.Second, false) == chooser.CutOff)
+	h.passAnswering(trickle, true)
+	h.want("after it", h.passAnswering(stuckAfter-trickle, true) == chooser.Well)
+	h.want("still no answer", h.passAnswering(2*time.Second, true) == chooser.CutOff)
 }
 
 func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
@@ -109,10 +110,10 @@ func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
 			strain(h, l)
 			h.passCalmly(l, later)
 			h.send(l, 1)
-			h.pass(2 * (overdueAfter + probeTimeout))
-			h.want(name+": patient only while it is recent", (h.core.Door() == DoorWell) == (later == 0), later)
+			h.pass(2 * (chooser.OverdueAfter + chooser.ProbeTimeout))
+			h.want(name+": patient only while it is recent", (h.core.doors.Door() == chooser.Well) == (later == 0), later)
 			h.pass(time.Second)
-			h.want(name+": silent in the end", h.core.Door() == DoorSilent)
+			h.want(name+": silent in the end", h.core.doors.Door() == chooser.Silent)
 		}
 	}
 }
@@ -134,8 +135,8 @@ func TestAWaitThroughAnElectionDoesNotDelayTheNextFailover(t *testing.T) {
 	h.passAnswering(2*time.Second, false)
 	h.ack(wire.Stored, copies...)
 	h.send(l, 1)
-	h.pass(overdueAfter + probeTimeout)
-	h.want("silent", h.core.Door() == DoorSilent)
+	h.pass(chooser.OverdueAfter + chooser.ProbeTimeout)
+	h.want("silent", h.core.doors.Door() == chooser.Silent)
 }
 
 func TestAClientWhoseDoorsAllAnswerNothingLeavesEachLater(t *testing.T) {
@@ -144,7 +145,7 @@ func TestAClientWhoseDoorsAllAnswerNothingLeavesEachLater(t *testing.T) {
 	var last time.Duration
 	for door := range 3 {
 		came := h.boot
-		for h.passAnswering(100*time.Millisecond, true) != DoorCutOff {
+		for h.passAnswering(100*time.Millisecond, true) != chooser.CutOff {
 			h.want("it leaves in the end", h.boot.Sub(came) < 30*time.Second, door)
 		}
 		stayed := h.boot.Sub(came)
@@ -162,8 +163,8 @@ func TestAPatientClientStillLeavesAMachineThatAcknowledgesNothing(t *testing.T) 
 		h.roundTrip(l, delay)
 		h.unreachable = unreachable
 		h.send(l, 1)
-		h.pass(overdueAfter + delay)
-		h.want("silent only if it is unreachable", (h.core.Door() == DoorSilent) == unreachable, unreachable)
+		h.pass(chooser.OverdueAfter + delay)
+		h.want("silent only if it is unreachable", (h.core.doors.Door() == chooser.Silent) == unreachable, unreachable)
 	}
 }
 
@@ -203,7 +204,7 @@ func TestALargeAppendThatArrivesInBurstsIsNotGivenUp(t *testing.T) {
 	h.send(h.acquire("a"), 1)
 	for _, gap := range []time.Duration{260, 260, 400, 260, 700} {
 		h.pass(gap * time.Millisecond)
-		h.want("well", h.core.Door() == DoorWell, gap)
-		h.core.probed(wire.Probed{HasLeader: true, Receiving: true})
+		h.want("well", h.core.doors.Door() == chooser.Well, gap)
+		h.probedWith(wire.Probed{HasLeader: true, Receiving: true})
 	}
 }

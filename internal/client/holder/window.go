@@ -66,11 +66,9 @@ type window struct {
 
 	firstCredit int
 	grantedTo   *flow // by the latest Credit frame
-	trips       trips
 
-	inFlight int           // bytes, in all flows
-	movedAt  clock.Instant // when an append was last answered, or the first was sent
-	// storingAt is when an append was last stored, or a door with a leader said that one is arriving.
+	inFlight int // bytes, in all flows
+	// storingAt is when an append on the connection was last stored, or a door with a leader said that one is arriving.
 	storingAt clock.Instant
 }
 

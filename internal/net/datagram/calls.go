@@ -12,7 +12,7 @@ import (
 // A path also carries a session's calls, as frames behind a request's appends. A door answers each with a frame of wire.TypeReply,
 // and from then on sends the session's notices on the path. A renewal has a layout of its own, which the door need not decode:
 //
-//	call id u64, the session's secret u64 and opening u64, number u64, heard u64, have u64, clock u64, flushing u8
+//	call id u64, the session's secret u64 and opening u64, number u64, heard u64, have u64, clock u64, flags u8
 //
 // Any other call is a frame of wire.TypeRequest, as on a connection.
 const (
@@ -25,6 +25,9 @@ const (
 	// ReplyOverhead is what the reply to a call takes, besides the response.
 	ReplyOverhead = replyStart + frameHead + 8 + tagSize
 )
+
+// flagStranded says that the worker waits for a connection which it cannot get. The service knows that as pb.Request.ByDatagram.
+const flagFlushing, flagStranded = 1, 2
 
 // SessionOf returns the secret of the session that a request is about, or 0 if no path carries such a request.
 func SessionOf(r *pb.Request) wire.Secret {
@@ -66,10 +69,14 @@ func (a *Appends) AddCall(id uint64, r *pb.Request) bool {
 		for _, field := range [...]uint64{id, session.GetSecret(), session.GetOpened(), renewal.GetNumber(), renewal.GetHeard(), renewal.GetHave(), renewal.GetClockMs()} {
 			b = le.AppendUint64(b, field)
 		}
+		var flags byte
 		if renewal.GetFlushing() {
-			return append(b, 1)
+			flags |= flagFlushing
 		}
-		return append(b, 0)
+		if r.GetByDatagram() {
+			flags |= flagStranded
+		}
+		return append(b, flags)
 	})
 }
 
@@ -132,7 +139,8 @@ func parseRenewal(b []byte) *pb.Request {
 	for i, field := range [...]*uint64{&s.Secret, &s.Opened, &r.Number, &r.Heard, &r.Have, &r.ClockMs} {
 		*field = le.Uint64(b[8*i:])
 	}
-	all.request.Body, all.body.Renew, r.Session, r.Flushing = &all.body, r, s, b[len(b)-1] != 0
+	all.request.Body, all.body.Renew, r.Session = &all.body, r, s
+	r.Flushing, all.request.ByDatagram = b[len(b)-1]&flagFlushing != 0, b[len(b)-1]&flagStranded != 0
 	return &all.request
 }
 

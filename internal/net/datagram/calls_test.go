@@ -12,7 +12,7 @@ import (
 
 var (
 	session     = &pb.Session{Secret: 1 << 63, Opened: 5}
-	pathRenewal = &pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: session, Number: 7, Heard: 6, Have: 9, ClockMs: 11, Flushing: true}}}
+	pathRenewal = &pb.Request{ByDatagram: true, Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: session, Number: 7, Heard: 6, Have: 9, ClockMs: 11, Flushing: true}}}
 )
 
 func acquire(shard string) *pb.Request {
@@ -63,7 +63,7 @@ func FuzzCalls(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		calls, _ := (&Arrival{Frames: frames}).Calls(nil)
 		for _, call := range calls {
-			if SessionOf(call.Request) == 0 || !proto.Equal(call.Request, &pb.Request{Body: call.Request.GetBody()}) {
+			if SessionOf(call.Request) == 0 || !proto.Equal(call.Request, &pb.Request{Body: call.Request.GetBody(), ByDatagram: call.Request.GetByDatagram()}) {
 				t.Fatalf("a path carried %v", call.Request)
 			}
 		}

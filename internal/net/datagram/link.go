@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -23,6 +22,8 @@ type LinkOwner interface {
 	PathOpened(*Link)
 	// PathPacket takes each later packet, which is not yet authenticated, and is valid during the call.
 	PathPacket(*Link, []byte)
+	// PathRefused says that the network has reported a datagram as undeliverable.
+	PathRefused(*Link)
 }
 
 // Link is a client's socket for one path to one door.
@@ -68,7 +69,7 @@ func (l *Link) run(ctx context.Context, conn net.Conn) {
 		l.backlog = make(chan []byte, linkBacklog)
 		go l.writeBacklog(ctx, conn)
 	}
-	receive(ctx, conn, l.take, func() {})
+	receive(ctx, conn, l.take, func() { l.owner.PathRefused(l) })
 	l.opening.Store(new(l.offer.packet()))
 	l.ask()
 }
@@ -110,14 +111,6 @@ func (l *Link) ask() {
 	if packet := l.opening.Load(); packet != nil {
 		l.Write(*packet)
 	}
-}
-
-// Renew sends a renewal to the link's door. It is sealed and answered like any other.
-func (l *Link) Renew(r *pb.RenewRequest) {
-	l.sender.mu.Lock()
-	packet := l.sender.pass.sealRequest(r)
-	l.sender.mu.Unlock()
-	l.Write(packet)
 }
 
 // Write sends a packet or loses it, without blocking.

@@ -10,7 +10,6 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
 	"github.com/driftproof/driftproof/internal/net/datagram"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // pathlessConn loses the requests for a path until they may pass.
@@ -26,7 +25,7 @@ func (c pathlessConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func TestKnownBugAClientWithOneAddressOpensNoPathOnceTCPIsCut(t *testing.T) {
+func TestAClientWithOneAddressOpensAPathOnceTCPIsCut(t *testing.T) {
 	ctx, cluster := start(t, oneServer)
 	var network driftprooftest.Network
 	var pass atomic.Bool
@@ -47,5 +46,7 @@ func TestKnownBugAClientWithOneAddressOpensNoPathOnceTCPIsCut(t *testing.T) {
 		stored.Store(err == nil)
 	}()
 	awaitRenewals(t, lease, 4)
-	knownbug.Expect(t, !stored.Load(), "a small append waits for TCP, though datagrams pass")
+	if !stored.Load() {
+		t.Error("a small append waits for TCP, though datagrams pass")
+	}
 }

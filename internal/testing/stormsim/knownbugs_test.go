@@ -78,7 +78,7 @@ func TestKnownBugGoodputIsNotFlatFromOneToFourTimesCapacity(t *testing.T) {
 	m.expect(t, "goodput collapses when the rate jumps past capacity")
 }
 
-func TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity(t *testing.T) {
+func TestADeadWorkersShardsMoveWhileTheRateIsThreeTimesCapacity(t *testing.T) {
 	t.Parallel()
 	config := storm(t, "takeover", 4000, 3*capacity, 16)
 	config.Steps[0].Seconds = config.Faults[0].Second + 13
@@ -86,7 +86,7 @@ func TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity(t *testi
 	var m misses
 	m.none(r, Suspensions, LostLeases, Elections)
 	m.unless(len(r.Takeovers) == victims, "%d of %d shards have moved within 13 s", len(r.Takeovers), victims)
-	m.expect(t, "an overload suspends leases, and keeps a dead worker's shards from moving")
+	m.fail(t)
 }
 
 func TestKnownBugAFleetOf40000TakesOverTenSecondsToStart(t *testing.T) {
@@ -114,9 +114,9 @@ func failDoors(t *testing.T, withoutUDP float64, longest time.Duration) (m misse
 	return m
 }
 
-func TestKnownBugGatewaysThatFailDelayACrowd(t *testing.T) {
+func TestGatewaysThatFailDelayNoAppendOfACrowdLong(t *testing.T) {
 	t.Parallel()
-	failDoors(t, 0, 700*time.Millisecond).expect(t, "an append waits for over 0.7 s when gateways fail")
+	failDoors(t, 0, 700*time.Millisecond).fail(t)
 }
 
 func TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP(t *testing.T) {

@@ -225,7 +225,7 @@ func (c *goClient) takeFrame(from *dial.Conn, f *frame) {
 		c.doors.Welcomed(from, f.welcome)
 	case from != c.doors.Active():
 		if f.kind == wire.TypeProbed {
-			c.core.StandbyProbed(wire.ParseProbed(f.body))
+			c.core.Doors().StandbyProbed(wire.ParseProbed(f.body))
 		}
 	case f.kind == wire.TypeReply:
 		if f.pass {

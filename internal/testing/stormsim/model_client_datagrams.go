@@ -12,6 +12,7 @@ import (
 )
 
 // A model of datagram.Sender, datagram.Link and driver/paths.go. A client without UDP sends its datagrams into nothing.
+
 const (
 	// The order of the doors is forgotten once no renewal has gone for about this long.
 	routesLinger = 7500 * time.Millisecond
@@ -23,7 +24,7 @@ type sender struct {
 	hasUDP, hasPass bool
 	ticket          datagram.Ticket
 
-	order     []string // of the doors for renewals
+	order     []string // of the doors for copies of renewals
 	renewedAt time.Duration
 
 	link     *pathLink // of the open path, or nil
@@ -92,12 +93,20 @@ func (c *goClient) renewAt(d *door, r *pb.RenewRequest, take func(packet)) {
 
 func (c *goClient) takeConfirmation(p packet) {
 	c.do(func() {
-		c.core.Datagram(wire.Secret(p.renewal.GetSession().GetSecret()), p.renewal.GetNumber(), c.parse(p.response))
+		c.core.CopyAnswered(wire.Secret(p.renewal.GetSession().GetSecret()), p.renewal.GetNumber(), c.parse(p.response))
 	})
 }
 
-// RenewOnPath implements holder.Paths.
-func (c *goClient) RenewOnPath(r *pb.RenewRequest) { c.renewAt(c.link.door, r, c.link.take) }
+// CallOnPath implements holder.Paths.
+func (c *goClient) CallOnPath(id uint64, r *pb.Request) {
+	if r.GetRenew() != nil {
+		c.add(Renewals, 1)
+	}
+	if c.request == nil || r.GetRenew() == nil {
+		c.beginRequest()
+	}
+	c.request.calls = append(c.request.calls, datagram.Call{ID: id, Request: r})
+}
 
 // OpenPath implements holder.Paths.
 func (c *goClient) OpenPath(own bool, try int) {
@@ -116,7 +125,18 @@ func (c *goClient) OpenPath(own bool, try int) {
 		i, c.asked = len(c.asked), append(c.asked, l)
 	}
 	c.add(Openings, 1)
-	c.post(d, &packet{kind: ofOpening, from: c.asked[i].take, number: c.asked[i].number})
+	c.postOn(c.asked[i], &packet{kind: ofOpening, from: c.asked[i].take, number: c.asked[i].number})
+}
+
+// postOn has the host of a door that is dead refuse the packet.
+func (c *goClient) postOn(l *pathLink, p *packet) {
+	if c.post(l.door, p); l.door.dead {
+		c.after(2*oneWay, func() {
+			if l == c.link || slices.Contains(c.asked, l) {
+				c.do(func() { c.core.Doors().Refused(l == c.link) })
+			}
+		})
+	}
 }
 
 func (c *goClient) takeOnLink(l *pathLink, p packet) {
@@ -124,8 +144,6 @@ func (c *goClient) takeOnLink(l *pathLink, p packet) {
 	case p.kind == ofOpening:
 		c.do(func() { c.opened(l, p.path) })
 	case l != c.link: // its socket is closed
-	case p.kind == ofRenewal:
-		c.takeConfirmation(p)
 	default:
 		c.do(func() {
 			if l == c.link {
@@ -150,7 +168,7 @@ func (c *goClient) opened(l *pathLink, p *path) {
 		return
 	}
 	c.asked = slices.Delete(c.asked, i, i+1)
-	if own := c.doors.Active() != nil && c.doors.Active().Addr == l.door.addr; c.core.TakesPath(own, c.now-l.askedAt) {
+	if own := c.doors.Active() != nil && c.doors.Active().Addr == l.door.addr; c.core.Doors().TakesPath(own, c.now-l.askedAt) {
 		c.ClosePaths()
 		c.link, l.path = l, p
 		c.core.PathOpened(own)
@@ -194,7 +212,7 @@ func (c *goClient) beginRequest() {
 
 func (c *goClient) flushPath() {
 	if c.request != nil {
-		c.post(c.link.door, c.request)
+		c.postOn(c.link, c.request)
 		c.request = nil
 	}
 }

@@ -3,6 +3,7 @@ package stormsim
 import (
 	"bytes"
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -118,15 +119,20 @@ func (d *door) handle(c *conn, f *frame) {
 		d.takeAppends(d.intake, c, f.body)
 		d.intake.Submit()
 	case wire.TypeProbe:
-		inTouch, late := d.touch()
-		answer := wire.Probed{HasLeader: inTouch, LeaderIsLate: late, HoldsAppends: d.bundler.Holds(c)}
-		if !inTouch || late {
-			d.add(Doubts, 1)
-		}
+		answer := d.health()
+		answer.HoldsAppends = d.bundler.Holds(c)
 		c.send(frame{kind: wire.TypeProbed, body: answer.AppendTo(nil)})
 	case wire.TypeRequest:
 		d.route(c, f.id, f.request)
 	}
+}
+
+func (d *door) health() wire.Probed {
+	inTouch, late := d.touch()
+	if !inTouch || late {
+		d.add(Doubts, 1)
+	}
+	return wire.Probed{HasLeader: inTouch, LeaderIsLate: late}
 }
 
 func (d *door) takeAppends(intake *bundler.Intake, from bundler.Sender, body []byte) {
@@ -142,7 +148,6 @@ func (d *door) takeAppends(intake *bundler.Intake, from bundler.Sender, body []b
 }
 
 func (d *door) route(c *conn, id uint64, r *pb.Request) {
-	d.charge(d.costs.DoorRequest)
 	if c.purpose == forStandby {
 		c.purpose = forUse
 		d.countInUse(1)
@@ -151,11 +156,15 @@ func (d *door) route(c *conn, id uint64, r *pb.Request) {
 	if secret != 0 {
 		d.sessions[secret] = c
 	}
-	reply := func(response []byte) {
+	d.forward(c, r, func(response []byte) {
 		pass := secret != 0 && !c.hasPass && wire.CodeOf(response) == pb.Code_CODE_UNSPECIFIED
 		c.hasPass = c.hasPass || pass
 		c.send(frame{kind: wire.TypeReply, id: id, body: bytes.Clone(response), pass: pass})
-	}
+	})
+}
+
+func (d *door) forward(c net.Conn, r *pb.Request, reply upstream.Reply) {
+	d.charge(d.costs.DoorRequest)
 	switch lane := wire.Lane(r); {
 	case r.GetRenew() != nil:
 		d.upstream.Renewals.Add(c, r, reply)
@@ -172,6 +181,9 @@ func (d *door) notify(notices []wire.Notice) {
 	for _, n := range notices {
 		if c := d.sessions[n.Secret]; c != nil {
 			c.send(frame{kind: wire.TypeNotices, body: n.AppendTo(nil)})
+		}
+		if p := d.pathOf[n.Secret]; p != nil {
+			d.sendFrame(p, wire.TypeNotices, n.AppendTo)
 		}
 	}
 }

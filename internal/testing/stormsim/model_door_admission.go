@@ -45,6 +45,7 @@ type admission struct {
 	leaving      bool // its clients are told that it is slow
 	toldSpread   time.Duration
 	untold       []*conn
+	toldInABeat  int
 }
 
 // arrive takes a connection that the kernel has made.
@@ -191,7 +192,7 @@ func (d *door) kill() {
 
 func (d *door) countInUse(more int) {
 	d.inUse += more * d.config.Scale
-	d.bundler.SetConnections(d.inUse)
+	d.bundler.SetConnections(max(d.inUse, len(d.paths)*d.config.Scale))
 }
 
 func (d *door) spread() time.Duration { return realdoor.Spread(d.inUse) }
@@ -208,7 +209,9 @@ func (d *door) announce(t *pb.Topology) {
 		d.listed = d.serverAddrs
 	}
 	if changed := d.followSlowness(0); changed || !slices.Equal(was, d.listed) {
-		d.tellAll()
+		if d.tellAll(); !changed && realdoor.OnlyLoses(was, d.listed) {
+			d.toldInABeat = realdoor.ToldOfALossInABeat
+		}
 	}
 }
 
@@ -223,6 +226,7 @@ func (d *door) followSlowness(passed time.Duration) (changed bool) {
 
 func (d *door) tellAll() {
 	d.toldSpread, d.untold = d.spread(), slices.DeleteFunc(slices.Clone(d.conns), func(c *conn) bool { return c.stage != serving })
+	d.toldInABeat = realdoor.ToldInABeat
 	d.tellSome()
 }
 
@@ -235,7 +239,7 @@ func (d *door) tellMore() {
 }
 
 func (d *door) tellSome() {
-	n, w := min(d.scaled(realdoor.ToldInABeat), len(d.untold)), d.welcome()
+	n, w := min(d.scaled(d.toldInABeat), len(d.untold)), d.welcome()
 	for _, c := range d.untold[:n] {
 		c.send(frame{kind: wire.TypeWelcome, welcome: w})
 	}

@@ -2,6 +2,7 @@ package stormsim
 
 import (
 	"bytes"
+	"net"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/datagram"
@@ -9,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// A model of a door's datagrams, as in door/datagrams.go, openings.go and pathappends.go. Requests keep their order, so none
+// A model of a door's datagrams, as in door/datagrams.go, openings.go, pathappends.go and pathcalls.go. Requests keep their order, so none
 // waits for one that it has overtaken. Paths and passes never expire.
 const (
 	// portSockets is how many goroutines can read a port, and openingRoom how many openings can wait.
@@ -21,11 +22,13 @@ type datagrams struct {
 	readers        int
 	opening        bool
 	paths          map[datagram.Ticket]*path
+	pathOf         map[wire.Secret]*path
 	pathIntake     *bundler.Intake
 }
 
 // A path is the door's end of one.
 type path struct {
+	net.Conn // nil: the door's queues only compare their senders
 	bundler.Account
 	peer     func(packet)
 	number   uint32 // of its opening
@@ -76,6 +79,23 @@ func (d *door) takeRenewal(p *packet) {
 	})
 }
 
+func (d *door) takeCall(p *path, call datagram.Call) {
+	r := call.Request
+	d.pathOf[datagram.SessionOf(r)] = p
+	d.forward(p, r, func(response []byte) {
+		if r.GetRenew() == nil || wire.CodeOf(response) != pb.Code_CODE_UNAVAILABLE {
+			response = datagram.Fit(response, datagram.MaxSize-datagram.ReplyOverhead)
+			d.sendFrame(p, wire.TypeReply, func(b []byte) []byte { return append(wire.AppendID(b, call.ID), response...) })
+		}
+	})
+}
+
+func (d *door) sendFrame(p *path, t wire.Type, appendBody func([]byte) []byte) {
+	reply := p.reply(datagram.AppendFrame(nil, t, appendBody))
+	reply.reply.Highest, reply.reply.Held = 0, 0
+	d.answerDatagram(p.peer, reply)
+}
+
 func (d *door) queueOpening(p *packet) {
 	if d.charge(d.costs.Seal); d.openings.len() >= d.scaled(openingRoom) {
 		d.add(Dropped, 1)
@@ -97,13 +117,14 @@ func (d *door) open() {
 
 func (d *door) openPath(p *packet) {
 	if d.paths == nil {
-		d.paths = map[datagram.Ticket]*path{}
+		d.paths, d.pathOf = map[datagram.Ticket]*path{}, map[wire.Secret]*path{}
 	}
 	if old := d.paths[p.ticket]; old == nil || old.number < p.number {
 		if d.charge(d.costs.Opening); old != nil {
 			old.replaced = true
 		}
 		d.paths[p.ticket] = &path{peer: p.from, number: p.number}
+		d.countInUse(0)
 	}
 	if opened := d.paths[p.ticket]; opened.number == p.number {
 		d.answerDatagram(p.from, packet{kind: ofOpening, path: opened})
@@ -115,8 +136,13 @@ func (d *door) takeOnPath(p *packet) {
 	if to.replaced {
 		return
 	}
-	if to.passed = p.number; len(p.appends) == 0 {
-		d.answerDatagram(to.peer, to.reply(nil))
+	for _, call := range p.calls {
+		d.takeCall(to, call)
+	}
+	if to.passed = p.number; len(p.appends)+len(p.calls) == 0 {
+		d.answerDatagram(to.peer, to.reply(datagram.AppendFrame(nil, wire.TypeProbed, d.health().AppendTo)))
+	}
+	if len(p.appends) == 0 {
 		return
 	}
 	d.takeAppends(d.pathIntake, to, p.appends)

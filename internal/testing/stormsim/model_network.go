@@ -204,6 +204,7 @@ type packet struct {
 	number  uint32 // of an opening, or of a packet on a path
 	appends []byte
 	slots   wire.WindowSlots
+	calls   []datagram.Call
 	reply   datagram.Reply
 }
 

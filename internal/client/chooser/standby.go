@@ -1,4 +1,4 @@
-package holder
+package chooser
 
 import (
 	"time"
@@ -32,9 +32,9 @@ type failover struct {
 }
 
 // StandbyConnected says that a connection to another door is ready, and how long its handshake took. probe has the rules of a Host's methods.
-func (c *Core) StandbyConnected(probe func(), took time.Duration) {
-	c.failover = failover{probe: probe, restUntil: c.now.Add(min(took, probeTimeout)), carryingAt: c.failover.carryingAt}
-	if c.watch.verdict == DoorCutOff {
+func (c *Chooser) StandbyConnected(probe func(), took time.Duration) {
+	c.failover = failover{probe: probe, restUntil: c.now.Add(min(took, ProbeTimeout)), carryingAt: c.failover.carryingAt}
+	if c.watch.verdict == CutOff {
 		c.probeStandby()
 		c.probe() // its earlier answers cannot be compared with this standby's, and the next probe may be a long way off
 	}
@@ -44,50 +44,47 @@ func (c *Core) StandbyConnected(probe func(), took time.Duration) {
 }
 
 // StandbyDisconnected says that there is no standby any more.
-func (c *Core) StandbyDisconnected() { c.failover = failover{carryingAt: c.failover.carryingAt} }
+func (c *Chooser) StandbyDisconnected() { c.failover = failover{carryingAt: c.failover.carryingAt} }
 
-// Swapped is Connected for a client that has moved to its standby. If it keeps the old connection as the standby, probe is for that one.
-func (c *Core) Swapped(probe func()) {
+// Swap makes the standby the active connection, by a call of connect. If the client keeps the old one as the standby, probe is for that.
+func (c *Chooser) Swap(probe, connect func()) {
 	old, next := c.watch.probes, c.failover.probes
-	c.Connected()
+	connect()
 	c.watch.probing, c.watch.probedAt = next.probing, next.probedAt
 	if c.failover = (failover{probe: probe}); probe != nil {
 		c.failover.probing, c.failover.probedAt = old.probing, old.probedAt
 	}
 }
 
-// Standby says how the standby is doing, while the active door is not DoorWell.
-func (c *Core) Standby() Door { return c.failover.verdict }
+// Standby says how the standby is doing, while the active door is not Well.
+func (c *Chooser) Standby() Door { return c.failover.verdict }
 
 // StandbyIsSilent reports whether the standby has left its latest probe unanswered for too long.
-func (c *Core) StandbyIsSilent() bool {
-	return c.failover.probing && (c.failover.verdict == DoorSilent || c.now.Sub(c.failover.probedAt) > c.stretch(stuckAfter/2))
+func (c *Chooser) StandbyIsSilent() bool {
+	return c.failover.probing && (c.failover.verdict == Silent || c.now.Sub(c.failover.probedAt) > c.Stretch(stuckAfter/2))
 }
 
-// DoorIsSlow reports whether the active door has been slow to answer by itself. Only a standby can show whether another is quicker.
-func (c *Core) DoorIsSlow() bool { return min(c.watch.trip, c.delay.is) > probeTimeout+recheckAfter }
-
 // ShouldFailOver reports whether the standby has shown itself better than the active door.
-func (c *Core) ShouldFailOver() bool { return c.failover.wins >= 2 }
+func (c *Chooser) ShouldFailOver() bool { return c.failover.wins >= 2 }
 
 // TryStandby probes the standby for a move by choice, which StandbyPassed then allows.
-func (c *Core) TryStandby() {
+func (c *Chooser) TryStandby() {
 	c.failover.trying = true
 	c.probeStandby()
 }
 
 // StandbyPassed is for TryStandby.
-func (c *Core) StandbyPassed() bool { return c.failover.passed }
+func (c *Chooser) StandbyPassed() bool { return c.failover.passed }
 
 // StandbyProbed takes the standby's answer to a probe.
-func (c *Core) StandbyProbed(answer wire.Probed) {
+func (c *Chooser) StandbyProbed(answer wire.Probed) {
 	f, w := &c.failover, &c.watch
 	if answer.Receiving || !f.probing {
 		return
 	}
 	f.answered(answer, c.now)
-	f.verdict = DoorWell // until the next check, if the active door needs one
-	f.passed = f.trying && isSound(answer) && f.trip < c.stretch(probeTimeout)
+	f.verdict = Well // until the next check, if the active door needs one
+	f.passed = f.trying && isSound(answer) && f.trip < c.Stretch(ProbeTimeout)
 	since, timeout := c.awaitedSince()
 	waited := c.now.Sub(since)
 	switch {
@@ -98,18 +95,18 @@ func (c *Core) StandbyProbed(answer wire.Probed) {
 	default:
 		f.wins = 0
 	}
-	f.restUntil = c.now.Add(min(c.probeEvery(f.trip), probeEveryInOutage))
+	f.restUntil = c.now.Add(min(c.probeGap(f.trip), trickle))
 	if w.overdue {
-		c.checkDoor()
+		c.checkConnection()
 	}
 }
 
 func isSound(answer wire.Probed) bool { return answer.HasLeader && !answer.LeaderIsLate }
 
 // compareAnswer takes the active door's answer to a probe.
-func (c *Core) compareAnswer(answer wire.Probed) {
+func (c *Chooser) compareAnswer(answer wire.Probed) {
 	f, w := &c.failover, &c.watch
-	stuck := w.verdict == DoorCutOff && w.ledAt != c.now
+	stuck := w.verdict == CutOff && w.ledAt != c.now
 	if f.activeUnsound = !isSound(answer) || stuck; f.activeUnsound {
 		w.unsound = min(w.unsound+1, 2)
 		c.probeStandby()
@@ -118,34 +115,34 @@ func (c *Core) compareAnswer(answer wire.Probed) {
 	}
 }
 
-// compareSilence is part of checkDoor, whose next run is no later than any time that it has yet to reach.
-func (c *Core) compareSilence(reached func(clock.Instant) bool, slack time.Duration) {
+// compareSilence is part of checkConnection, whose next run is no later than any time that it has yet to reach.
+func (c *Chooser) compareSilence(h *horizon, slack time.Duration) {
 	f := &c.failover
-	if since, timeout := c.awaitedSince(); f.probe != nil && !f.probing && c.watch.probing && reached(max(since.Add(timeout), f.restUntil)) {
+	if since, timeout := c.awaitedSince(); f.probe != nil && !f.probing && c.watch.probing && h.reached(c.affordAt(max(since.Add(timeout), f.restUntil), f.probedAt, packetCost)) {
 		c.probeStandby()
 	}
 	switch {
-	case f.probing && reached(f.probedAt.Add(probeTimeout+slack)):
-		f.verdict = DoorSilent
+	case f.probing && h.reached(f.probedAt.Add(ProbeTimeout+slack)):
+		f.verdict = Silent
 	case f.leaderless:
-		f.verdict = DoorCutOff
+		f.verdict = CutOff
 	default:
-		f.verdict = DoorWell
+		f.verdict = Well
 	}
 }
 
 // awaitedSince returns from when the wait for the active door's probe counts, and how long it may take. One that is behind the client's
 // own traffic cannot be compared with the idle standby's. Then only silence counts, beside the time that such traffic takes.
-func (c *Core) awaitedSince() (since clock.Instant, timeout time.Duration) {
+func (c *Chooser) awaitedSince() (since clock.Instant, timeout time.Duration) {
 	w := &c.watch
-	if c.window.inFlight < largeFlight && c.failover.carryingAt < w.probedAt.Add(-c.overdueAfter()) {
-		return w.probedAt, probeTimeout
+	if c.host.Traffic().Appends < LargeFlight && c.failover.carryingAt < w.probedAt.Add(-c.overdueAfter()) {
+		return w.probedAt, ProbeTimeout
 	}
 	since = max(w.probedAt, w.heardAt)
-	return since, probeTimeout + 3*min(max(since.Sub(w.probedAt), w.trip), c.delay.is)
+	return since, ProbeTimeout + 3*min(max(since.Sub(w.probedAt), w.trip), c.delay.is)
 }
 
-func (c *Core) probeStandby() {
+func (c *Chooser) probeStandby() {
 	if f := &c.failover; f.probe != nil && !f.probing {
 		f.probing, f.probedAt = true, c.now
 		f.probe()

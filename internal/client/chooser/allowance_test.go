@@ -1,0 +1,127 @@
+package chooser
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const lease = 10 * time.Second
+
+// client is one of a crowd, with a path and an idle connection. Package holder has the tests that need appends and renewals.
+type client struct {
+	Chooser
+	wakeAt                       clock.Instant
+	probes, pathProbes, openings int
+}
+
+func (c *client) WakeAt(at clock.Instant) { c.wakeAt = at }
+func (*client) Traffic() Traffic          { return Traffic{} }
+func (c *client) Probe()                  { c.probes++ }
+func (c *client) ProbePath()              { c.pathProbes++ }
+func (*client) Unreachable() bool         { return false }
+func (c *client) OpenPath(bool, int)      { c.openings++ }
+func (*client) ClosePath()                {}
+func (*client) Sweep()                    {}
+
+func newClient() *client {
+	c := &client{wakeAt: Never}
+	c.Chooser = New(c, rand.New(rand.NewPCG(1, 2)))
+	c.Advance(clock.Instant(time.Hour))
+	c.SetCrowd(true)
+	c.Connected()
+	c.Confirmed(lease)
+	c.AllowPaths()
+	c.pass(0)
+	c.PathOpened(true)
+	c.answerIn(time.Millisecond)
+	c.asked()
+	return c
+}
+
+func (c *client) pass(d time.Duration) {
+	end := c.now.Add(d)
+	for c.wakeAt <= end {
+		c.Advance(c.wakeAt)
+		c.Check()
+	}
+	c.Advance(end)
+}
+
+// answerIn has an append take so long, during which the door answers nothing else.
+func (c *client) answerIn(d time.Duration) {
+	sentAt, probes := c.now, c.probes
+	c.UsePath()
+	c.AwaitOnPath(true)
+	c.pass(d)
+	c.PathAnswered()
+	c.Answered(sentAt)
+	c.PathIsIdle()
+	if c.PathHeard(); c.probes > probes {
+		c.Probed(wire.Probed{HasLeader: true})
+	}
+}
+
+// asked returns the packets since it was last called.
+func (c *client) asked() (n int) {
+	n, c.probes, c.pathProbes, c.openings = c.probes+c.pathProbes+c.openings, 0, 0, 0
+	return n
+}
+
+func TestSlowAnswersSoonCauseNoPacketAndNoDial(t *testing.T) {
+	for _, slow := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
+		c := newClient()
+		if c.answerIn(slow); c.asked() > fullAllowance {
+			t.Errorf("the first answer of %v cost more than the allowance", slow)
+		}
+		for range 100 {
+			c.answerIn(slow)
+		}
+		if n := c.asked(); n > 0 || c.DialIn(true) == 0 {
+			t.Errorf("answers of %v cost %d packets, and a dial waits for %v", slow, n, c.DialIn(true))
+		}
+	}
+}
+
+func TestASilentDoorIsLeftInTimeThoughTheAllowanceIsEmpty(t *testing.T) {
+	c := newClient()
+	for range 10 {
+		c.answerIn(time.Second)
+	}
+	c.asked()
+	c.AwaitOnPath(true)
+	if c.pass(lease / 2); c.openings == 0 {
+		t.Error("no other door was asked")
+	}
+	if c.pass(6 * lease); c.asked() > 60 {
+		t.Error("it asks more than once a second")
+	}
+}
+
+func TestPromptAnswersRestoreAQuickFailover(t *testing.T) {
+	c := newClient()
+	c.answerIn(2 * time.Second)
+	for range 40 {
+		c.pass(80 * time.Millisecond)
+		c.answerIn(time.Millisecond)
+	}
+	c.asked()
+	c.AwaitOnPath(true)
+	if c.pass(400 * time.Millisecond); c.openings != 1 {
+		t.Errorf("%d other doors were asked", c.openings)
+	}
+}
+
+func TestAQuietClientOfACrowdSavesUpForOnlyOneFault(t *testing.T) {
+	c := newClient()
+	for range 100 {
+		c.pass(lease / 3)
+		c.answerIn(time.Millisecond)
+	}
+	if c.CanResend() || !c.canPay(oneFault) {
+		t.Errorf("it has %d left", fullAllowance-c.allowance.spent)
+	}
+}

@@ -1,0 +1,94 @@
+package chooser
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// One estimate of how long answers take tells a door that is slow from one that is silent. Sessions and the sender read it too.
+const (
+	longestDelay = 4 * time.Second
+	// Quicker answers wear the estimate down to a third in about this long.
+	delayFades = 500 * time.Millisecond
+	// The quickest answer is taken for the distance. That may grow by so much with each renewal, and with each new connection.
+	// Beyond farthest, any delay is a queue.
+	creep, fartherDoor, farthest = 16 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond
+)
+
+// An estimate jumps up to any slower sample. Only quicker samples wear it down, and never time alone.
+type estimate struct {
+	is time.Duration
+	at clock.Instant
+}
+
+func (e *estimate) add(took time.Duration, now clock.Instant) {
+	passed := min(now.Sub(e.at), delayFades*3/4)
+	faded := e.is - e.is*passed/delayFades
+	e.is, e.at = min(max(took, faded), longestDelay), now
+}
+
+type delay struct {
+	estimate
+	// toDoor leaves out the time that probes have shown to be spent behind the door.
+	toDoor estimate
+	// The latest probe that was answered was sent at probedAt, and took probeTrip.
+	probedAt  clock.Instant
+	probeTrip time.Duration
+	// outageAt is when the door last said that it had no leader. A wait through an election says nothing of load.
+	outageAt clock.Instant
+
+	distance time.Duration
+	measured bool
+}
+
+// atLeast takes the time of only a part of an answer's way, which cannot show that the rest is quick.
+func (d *delay) atLeast(took time.Duration, now clock.Instant) {
+	if took > d.is {
+		d.add(took, now)
+	}
+	if took > d.toDoor.is {
+		d.toDoor.add(took, now)
+	}
+}
+
+func (d *delay) probed(sentAt, now clock.Instant) {
+	d.probedAt, d.probeTrip = sentAt, now.Sub(sentAt)
+	d.atLeast(d.probeTrip, now)
+}
+
+// Answered takes the service's answer to an append that was sent at that time.
+func (c *Chooser) Answered(sentAt clock.Instant) {
+	d, took := &c.delay, c.now.Sub(sentAt)
+	if took < d.distance || !d.measured {
+		d.distance, d.measured = min(took, farthest), true
+	}
+	if c.earn(sentAt); sentAt < d.outageAt {
+		return
+	}
+	if d.add(took, c.now); sentAt < d.probedAt {
+		took = d.probeTrip
+	}
+	d.toDoor.add(took, c.now)
+}
+
+// Renewed is Answered for a renewal.
+func (c *Chooser) Renewed(sentAt clock.Instant) {
+	c.delay.distance = min(c.delay.distance+creep, farthest)
+	c.Answered(sentAt)
+}
+
+// LateTimer takes a sign that this process is short of CPU. An answer then waits here both to be asked for and to be read.
+func (c *Chooser) LateTimer(by time.Duration) { c.delay.atLeast(2*min(by, longestDelay), c.now) }
+
+// Delay returns how long answers have lately taken at most.
+func (c *Chooser) Delay() time.Duration { return c.delay.is }
+
+// Distance returns how long the quickest take.
+func (c *Chooser) Distance() time.Duration { return c.delay.distance }
+
+// Stretch returns a pause that also leaves time for a slow answer.
+func (c *Chooser) Stretch(pause time.Duration) time.Duration { return pause + 2*c.delay.is }
+
+// doorDelay is how long the door may take to answer by itself.
+func (c *Chooser) doorDelay() time.Duration { return min(c.delay.is, c.delay.toDoor.is) }

@@ -1,0 +1,63 @@
+package holder
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A copy of a renewal goes past the client's path and connection, as a datagram to one door after another. It needs only the pass, so
+// no lease depends on a door that has the time to open a path. Without UDP, it takes a side connection to the same door. A copy is
+// the same renewal, with the same number and time, so the rules of validity.go hold for it unchanged.
+
+// From so many bytes in flight on, they can hold up a renewal on a slow link.
+const leastFlight = 8 << 10
+
+// UseDatagrams gives the core a way to send a renewal to any door. send has the rules of a Host's methods, and try counts a
+// session's copies since its last confirmation.
+func (c *Core) UseDatagrams(send func(r *pb.RenewRequest, try int)) { c.sendDatagram = send }
+
+// UseSideRenewals gives the core a way to send a renewal on another connection to its door. send has the rules of a Host's methods.
+func (c *Core) UseSideRenewals(send func(*pb.RenewRequest)) { c.sendSideRenewal = send }
+
+func (s *Session) mayCopy() bool { return s.core.sendDatagram != nil && !s.isStranded() }
+
+func (s *Session) sendCopy(r *pb.RenewRequest) {
+	c := s.core
+	if s.mayCopy() {
+		c.sendDatagram(r, s.route.copies)
+		s.route.copies++
+	}
+	// A side connection costs a handshake, so it is only for every other try that may be stuck behind the client's own traffic.
+	stuck := c.doors.Receiving() || c.outgoing() >= leastFlight && c.doors.ArrivedUpTo() < s.firstLateAt()
+	if stuck && s.route.tries%2 == 1 && c.sendSideRenewal != nil && c.connected && !c.doors.PathWorks() && !c.doors.Leaderless() && !s.isStranded() {
+		c.sendSideRenewal(r)
+	}
+}
+
+// firstLateAt returns when the earliest renewal was sent that is not confirmed.
+func (s *Session) firstLateAt() clock.Instant {
+	v := &s.validity
+	return v.unanswered[slices.IndexFunc(v.unanswered, func(r renewal) bool { return r.number > v.heard })].sentAt
+}
+
+// CopyAnswered takes an authenticated answer to a copy. The renewal itself is still awaited, since that judges the client's door.
+func (c *Core) CopyAnswered(secret wire.Secret, number uint64, response *pb.Response) {
+	s := c.bySecret[secret]
+	if s == nil {
+		return
+	}
+	i := slices.IndexFunc(s.validity.unanswered, func(r renewal) bool { return r.number == number })
+	switch err := response.GetError(); {
+	case i < 0:
+	case err == nil:
+		r := s.validity.unanswered[i]
+		s.dropRenewals(func(other renewal) bool { return other.number <= number && other.call.way == noWay })
+		c.doors.AnsweredElsewhere(r.sentAt)
+		s.confirm(r, response.GetUpdate())
+	case !asksToResend(err) && isFinal(err):
+		s.end(err)
+	}
+}
