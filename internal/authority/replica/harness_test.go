@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"log/slog"
-	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,14 +96,14 @@ type steppedClock struct {
 
 func (c steppedClock) Now() clock.Instant {
 	if c.forApply.Load() != nil {
-		if caller, _, _, _ := runtime.Caller(1); strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".app.Apply") {
+		if stack := string(debug.Stack()); strings.Contains(stack, "consensus.(*Node).apply(") && !strings.Contains(stack, ".app.Apply(") {
 			(*c.forApply.Swap(nil))()
 		}
 	}
 	return c.System.Now()
 }
 
-// betweenBatches runs f in the goroutine that applies the log, which alone may replace the machine, when it next reads the clock.
+// betweenBatches runs f in the goroutine that applies the log, which alone may replace the machine, when it next reads the clock between two jobs.
 func (r *rig) betweenBatches(f func()) {
 	done := make(chan struct{})
 	r.forApply.Store(new(func() {
