@@ -5,6 +5,8 @@ follows the design of [the Python one](python-client.md), and passes the same co
 
 ## The transport
 
+Appends and renewals have since [moved to frames](java-frames.md).
+
 The library had to be in Debian too, since CI cannot reach Maven Central.
 
 | Option | Against |

@@ -75,6 +75,7 @@ connections that are within the share B, so that one client's flood does not shu
 | A Go client's unwritten log lines, or those of all Java clients in a JVM | 1,024 | later ones are dropped |
 | Failures that a client keeps for its close | one for each producer or named lease that failed, and that the program has not called since | none is dropped |
 | A Java session's unanswered appends to one set, or a producer's events | 4 MiB, and one call more for each thread | `send` waits |
+| A Java connection's unanswered batches, those that were given up included | 1,048,576 | it is closed |
 | A Java client's outcomes that wait for the program's callbacks | 262,144 | `appendAsync` and `publishAsync` wait |
 | A TypeScript session's unanswered appends | 4 MiB, and one append more for each sender | `send` waits |
 | A TypeScript lease's unanswered appends | 1 GiB | the append is refused and the lease is released |
