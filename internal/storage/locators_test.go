@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ type hookedBucket struct {
 	archive.Bucket
 	reads     atomic.Int64
 	beforeGet atomic.Pointer[func(name string)]
-	beforePut atomic.Pointer[func(name string)]
+	beforePut atomic.Pointer[func(name string) error]
 }
 
 func (b *hookedBucket) Get(ctx context.Context, name string, p []byte, offset int64) error {
@@ -39,9 +40,18 @@ func (b *hookedBucket) Get(ctx context.Context, name string, p []byte, offset in
 
 func (b *hookedBucket) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	if hook := b.beforePut.Load(); hook != nil {
-		(*hook)(name)
+		if err := (*hook)(name); err != nil {
+			return err
+		}
 	}
 	return b.Bucket.Put(ctx, name, data)
+}
+
+func refuseLocators(name string) error {
+	if strings.HasPrefix(name, "index-") {
+		return fs.ErrPermission
+	}
+	return nil
 }
 
 // oldSet is a set of one with many archived runs, of which its node keeps no index.
@@ -50,11 +60,13 @@ type oldSet struct {
 	objects *disk.Mem
 	bucket  *hookedBucket
 	record  *record
+	list    func(context.Context) ([]string, error)
 }
 
 func newOldSet(t *testing.T, leafRuns, entries int) *oldSet {
 	o := &oldSet{objects: newMem(9), record: new(record)}
 	o.bucket = &hookedBucket{Bucket: archive.Folder{FS: o.objects}}
+	o.list = o.bucket.List
 	options := withBucket(o.bucket)
 	options.IndexCache, options.Locators = 1, locator.Options{LeafRuns: leafRuns, ListEvery: 30 * time.Millisecond}
 	o.node = newNode(t, withParcels(newHistory(5, 30), 2000), newMem(1), options)
@@ -75,7 +87,9 @@ func (n *node) isCached(r catalog.Run) bool {
 }
 
 func (o *oldSet) locatorFiles(part string) []string {
-	return slices.DeleteFunc(o.objects.Files(), func(name string) bool { return !strings.HasPrefix(name, "index-") || !strings.Contains(name, part) })
+	names, err := o.list(o.t.Context())
+	must(o.t, err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "index-") || !strings.Contains(name, part) })
 }
 
 // awaitLocators waits until fewer than a leaf's runs lack a locator, and the replaced ones have gone.
@@ -137,12 +151,7 @@ func TestARewrittenRunIsNotFoundByItsOldLocator(t *testing.T) {
 	t.Parallel()
 	o := newOldSet(t, 2, 1000)
 	o.awaitLocators()
-	stop := make(chan struct{})
-	o.bucket.beforePut.Store(new(func(name string) {
-		if strings.HasPrefix(name, "index-") {
-			<-stop
-		}
-	}))
+	o.bucket.beforePut.Store(new(refuseLocators))
 	for id := range wire.ShardID(len(o.history.streams)) {
 		_, next := o.history.bounds(id)
 		o.history.trim(id, next*2/3)
@@ -151,7 +160,7 @@ func TestARewrittenRunIsNotFoundByItsOldLocator(t *testing.T) {
 	o.reclaim(true)
 	must(t, o.tryArchive(o.record, true))
 	o.checkAll()
-	close(stop)
+	o.bucket.beforePut.Store(nil)
 	o.awaitLocators()
 	o.checkAll()
 	if got, err := o.feedAbout("nobody", false); err != nil || got.gone == 0 {
@@ -195,6 +204,20 @@ func TestADamagedOrMissingLocatorCostsNoEventAndIsMadeAgain(t *testing.T) {
 	o.checkAll()
 }
 
+func (o *oldSet) erase() {
+	o.settle()
+	_, cut := o.history.cutsThrough(o.applied.Load())
+	_, index := o.history.cutsThrough(cut - 1)
+	o.voter.erasure = &pb.ErasureState{Index: index, Cut: cut, Sealed: cut}
+	o.eraseDisk()
+	o.voter.erasure = &pb.ErasureState{Index: index, Cut: cut, Disks: index}
+	o.until("the erasure ends in the archive", func() bool {
+		o.eraseOnce(true)
+		must(o.t, o.tryArchive(o.record, true))
+		return o.report().GetArchiveErased() == index
+	})
+}
+
 // hasSubject reports whether any locator in the archive has an entry for a subject, in one of some runs.
 func (o *oldSet) hasSubject(subject string, runs catalog.Runs) bool {
 	o.shut()
@@ -208,7 +231,7 @@ func (o *oldSet) hasSubject(subject string, runs catalog.Runs) bool {
 
 func TestAnErasureTakesASubjectOutOfTheLocators(t *testing.T) {
 	t.Parallel()
-	for _, uploadsHang := range []bool{false, true} {
+	for _, uploadsFail := range []bool{false, true} {
 		o := newOldSet(t, 2, 0)
 		usual := o.history.subject
 		o.history.subject = func() string { return "personal" }
@@ -220,25 +243,11 @@ func TestAnErasureTakesASubjectOutOfTheLocators(t *testing.T) {
 		if !o.hasSubject("personal", before) {
 			t.Fatal("no locator has the subject")
 		}
-		if uploadsHang { // until they are made to fail
-			o.bucket.beforePut.Store(new(func(name string) {
-				if strings.HasPrefix(name, "index-") {
-					_ = o.objects.MkdirAll(name) // so that no file can get the name
-				}
-			}))
+		if uploadsFail {
+			o.bucket.beforePut.Store(new(refuseLocators))
 		}
 		o.history.trim(29, 2)
-		o.settle()
-		_, cut := o.history.cutsThrough(o.applied.Load())
-		_, index := o.history.cutsThrough(cut - 1)
-		o.voter.erasure = &pb.ErasureState{Index: index, Cut: cut, Sealed: cut}
-		o.eraseDisk()
-		o.voter.erasure = &pb.ErasureState{Index: index, Cut: cut, Disks: index}
-		o.until("the erasure ends in the archive", func() bool {
-			o.eraseOnce(true)
-			must(t, o.tryArchive(o.record, true))
-			return o.report().GetArchiveErased() == index
-		})
+		o.erase()
 		if o.hasSubject("personal", before) {
 			t.Error("a locator still has the subject")
 		}
@@ -256,7 +265,7 @@ func TestNoLocatorIsWrittenAndNoIndexEvictedBeforeVersion7(t *testing.T) {
 	n.settle()
 	must(t, n.tryArchive(r, true))
 	time.Sleep(cacheEvery * 3 / 2)
-	o := &oldSet{node: n, objects: objects}
+	o := &oldSet{node: n, list: options.Bucket.List}
 	if files := o.locatorFiles(""); len(files) > 0 || n.countRuns(n.isCached) != n.countRuns(isArchived) {
 		t.Fatalf("at version 6 there are the locators %v, and %d indexes of %d", files, n.countRuns(n.isCached), n.countRuns(isArchived))
 	}
@@ -318,5 +327,44 @@ func TestAReadFetchesItsRunsSideBySideAndEndsItsPageInTime(t *testing.T) {
 	})
 	if r, _ := o.runs().Next(last.Index - 1); err != nil || !r.Archived {
 		t.Errorf("the page ended with event %d of %d, in %+v: %v", last.Seq, next-1, r, err)
+	}
+}
+
+func TestAFeedOfASlowArchiveEndsItsPagesInTime(t *testing.T) {
+	t.Parallel()
+	o := newOldSet(t, 1000, 1500)
+	slow := o.archiver.ObjectName(o.runs()[0].Info)
+	o.bucket.beforeGet.Store(new(func(name string) {
+		if name == slow {
+			time.Sleep(feedPageTime)
+		}
+	}))
+	c := newConsumer(o.history)
+	if _, err := c.page(o.node); err != nil || c.place.GetAfter() > o.runs()[0].Through {
+		t.Errorf("the first page went on to %v: %v", c.place, err)
+	}
+	o.bucket.beforeGet.Store(nil)
+	c.drain(o.node)
+	c.checkDone(t)
+}
+
+func TestAFeedOfNewStreamsReadsNoRunFromBeforeThem(t *testing.T) {
+	t.Parallel()
+	o := newOldSet(t, 2, 1000)
+	late := wire.ShardID(len(o.history.streams))
+	o.history.streams = append(o.history.streams, newHistory(1, 1).streams...)
+	o.history.bundle(1, func() (wire.ShardID, [][]byte) { return late, [][]byte{[]byte("first")} })
+	o.age(100)
+	o.awaitLocators()
+	o.until("the node has opened its objects", func() bool { return o.report().GetComplete() >= o.sealed })
+	var got sought
+	before, q := o.bucket.reads.Load(), PageQuery{Goal: o.applied.Load(), Ranges: []wire.ShardID{late, late + 1}}
+	for q.From.GetAfter() < q.Goal {
+		var err error
+		q.From, err = o.call().Page(t.Context(), o.latest(), q, &got)
+		must(t, err)
+	}
+	if reads := o.bucket.reads.Load() - before; len(got.events) != len(o.history.stream(late).events) || reads > int64(o.countRuns(isArchived)/2) {
+		t.Errorf("%d events among %d archived runs took %d requests", len(got.events), o.countRuns(isArchived), reads)
 	}
 }

@@ -53,9 +53,10 @@ type pager struct {
 	at          *pb.FeedPlace // always exactly after what has been yielded
 	bytes, work int
 	yieldedAt   int // in work
-	// archived says that the page has got on in the archive. It then also ends by time.
+	// archived says that the page has got on in the archive, and has not come to the windows. It then also ends by time.
 	archived bool
 	began    clock.Instant
+	small    smallRuns
 
 	// What is known of the stream looked at last.
 	shard          wire.ShardID
@@ -76,6 +77,7 @@ func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink)
 	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, began: s.cfg.Clock.Now(), at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
 		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}
 	_, p.labels = to.(LabelSink)
+	defer p.small.drop()
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := s.serve(ctx, p.advance); err != nil && p.bytes == 0 {
 		return nil, err
@@ -158,6 +160,7 @@ func (p *pager) advance(l *layout) (err error) {
 			if err = p.inLogOrder(w, min(p.Goal, end)); err != nil && inRun {
 				p.at.Through, err = min(r.Through, p.Goal), nil
 			}
+		case inRun && r.Archived && p.passesEarlierStreams(l):
 		case inRun && p.Subject != "" && r.Archived:
 			err = p.fewInArchive(l)
 		case inRun && p.Subject != "":
@@ -186,6 +189,7 @@ func (p *pager) runIsCheaper(l *layout, w *heldWindow, r catalog.Run) bool {
 func (p *pager) inLogOrder(w *heldWindow, through uint64) error {
 	// Unpacking is the work of the reader that does it. The others find the bundle in the cache.
 	var unpacked bool
+	p.archived = false
 	local, slow := func(v *pb.Verdict, buf *[]byte) ([]byte, error) {
 		unpacked = true
 		return p.loadLocal(v, buf)
@@ -252,7 +256,7 @@ func (p *pager) inRunOrder(l *layout) error {
 	var parts []run.Cursor
 	var endMilli int64
 	for i := range ss.list {
-		c, err := p.open(p.ctx, ss, i, wire.ShardID(p.at.Shard), wire.Seq(p.at.Seq))
+		c, err := p.openSource(l, ss, i)
 		if err != nil {
 			run.Merge(parts...).Close()
 			return err

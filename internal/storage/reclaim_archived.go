@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"sync"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"

@@ -24,7 +24,7 @@ const (
 	scan      access = true
 )
 
-// runCursor is a cursor that holds its run open.
+// runCursor is a cursor that holds its run open, unless its batch does.
 type runCursor struct {
 	*run.FileCursor
 	handle *catalog.Handle
@@ -32,8 +32,9 @@ type runCursor struct {
 }
 
 func (c runCursor) Close() {
-	c.FileCursor.Close()
-	c.handle.Release()
+	if c.FileCursor.Close(); c.handle != nil {
+		c.handle.Release()
+	}
 }
 
 // seek opens a cursor in a run, wherever its blocks are.

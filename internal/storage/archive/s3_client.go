@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -75,6 +76,7 @@ func leaveEncodingUnsigned(stack *middleware.Stack) error {
 
 // request makes one request. Its reply is never nil, and its error is a refusal if the store has answered.
 func request[In, Out any](ctx context.Context, c *s3Client, call func(context.Context, *In, ...func(*sdk.Options)) (*Out, error), in *In) (*Out, error) {
+	growStack()
 	keys, noKeys := c.keys.find(ctx)
 	out, err := call(ctx, in, func(o *sdk.Options) { o.Region, o.Credentials = *c.region.Load(), keys })
 	if err == nil {
@@ -98,6 +100,15 @@ func request[In, Out any](ctx context.Context, c *s3Client, call func(context.Co
 		}
 	}
 	return new(Out), r
+}
+
+// growStack gives a new goroutine at once the stack that the client's calls need. Doubling it step by step, deep inside
+// those, took a third of a request's processor time. See journal/fetching-ahead.md.
+//
+//go:noinline
+func growStack() {
+	var frame [40 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // refusal is a store's answer that it has not done something.

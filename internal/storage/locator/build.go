@@ -144,6 +144,7 @@ func (b *builder) addSpans(number uint32, index *run.Reader, blocks io.ReaderAt)
 	for c.Next() {
 		span := c.Span()
 		page, stretch := c.Place()
+		b.runs[number].shards = span.Shard + 1
 		if key := streamKey(span.Shard); !begun || key != stream.key {
 			endStream()
 			stream, whole, begun = Entry{key: key, run: number, Page: page, At: uint64(span.First)}, plain, true

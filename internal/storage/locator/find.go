@@ -56,6 +56,15 @@ func (k *Keeper) Subject(ctx context.Context, runs catalog.Runs, subject string,
 	return found, min(reach, through), nil
 }
 
+// Before returns how far the runs go on from a log index, with no hole, that are known to have no stream from an id on. It asks nothing of the archive.
+func (k *Keeper) Before(runs catalog.Runs, id wire.ShardID, after uint64) (reach uint64) {
+	v := k.viewOf(runs)
+	for at := len(runs) - len(runs.From(after)); at < len(v.known) && v.known[at] != nil && v.known[at].shards <= id && runs[at].After <= after; at++ {
+		after = runs[at].Through
+	}
+	return after
+}
+
 // Stream returns, in order, the runs through a log index that may have a stream's events from a number on. It ends after about so many that do.
 func (k *Keeper) Stream(ctx context.Context, runs catalog.Runs, id wire.ShardID, from wire.Seq, through uint64, most int) ([]Candidate, error) {
 	v, answers, err := k.ask(ctx, runs, streams, streamKey(id), catalog.Origin, through)

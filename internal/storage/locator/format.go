@@ -152,7 +152,9 @@ func (t table) nextEntry(r *varint.Reader, e Entry) Entry {
 type Run struct {
 	run.Info
 	run.Outline
-	marks marks
+	// shards is above the id of each stream that it has.
+	shards wire.ShardID
+	marks  marks
 }
 
 // marks say what a run has that concerns every lookup, whatever its key.
@@ -220,7 +222,7 @@ func (l *Locator) appendTo(b []byte) []byte {
 	var last run.Extent
 	for _, r := range l.runs {
 		b = varint.Append(b, r.After-last.Through, r.Through-r.After, uint64(r.Level), r.AfterDigest^last.Digest, r.Digest, r.Events, uint64(r.Bytes), uint64(r.Sum),
-			uint64(r.IndexOffset), uint64(r.Top), uint64(r.SpanPages), uint64(r.marks))
+			uint64(r.IndexOffset), uint64(r.Top), uint64(r.SpanPages), uint64(r.shards), uint64(r.marks))
 		last = r.Extent
 	}
 	return le.AppendUint32(b, crc32.Checksum(b, castagnoli))
@@ -248,7 +250,7 @@ func parseHead(id ID, b []byte) (*Locator, error) {
 		e := run.Extent{After: last.Through + r.Next()}
 		e.Through, e.Level, e.AfterDigest, e.Digest = e.After+r.Next(), uint8(r.Next()), r.Next()^last.Digest, r.Next()
 		l.runs = append(l.runs, Run{run.Info{Extent: e, Events: r.Next(), Bytes: int64(r.Next()), Sum: uint32(r.Next())},
-			run.Outline{IndexOffset: int64(r.Next()), Top: int64(r.Next()), SpanPages: uint32(r.Next())}, marks(r.Next())})
+			run.Outline{IndexOffset: int64(r.Next()), Top: int64(r.Next()), SpanPages: uint32(r.Next())}, wire.ShardID(r.Next()), marks(r.Next())})
 		last, sound = e, last.Through <= e.After && e.After < e.Through
 	}
 	if !sound || r.Bad || len(l.parts) == 0 || len(l.runs) == 0 {

@@ -17,6 +17,8 @@ type view struct {
 	covered []stretch
 	// marked are those of them that have any marks.
 	marked []markedRun
+	// known has, by position, what a locator says of each run, or nil. It is empty if there is no locator.
+	known []*Run
 }
 
 type usedLocator struct {
@@ -46,14 +48,14 @@ func newView(locators []*Locator, runs catalog.Runs) *view {
 	slices.SortFunc(all, func(a, b usedLocator) int {
 		return cmp.Or(cmp.Compare(b.generation, a.generation), cmp.Compare(a.ID, b.ID))
 	})
-	taken := make([]bool, len(runs))
+	v.known = make([]*Run, len(runs))
 	for _, u := range all {
 		for i, at := range u.at {
 			if at < 0 {
 				continue
-			} else if taken[at] {
+			} else if v.known[at] != nil {
 				u.at[i], u.count = -1, u.count-1
-			} else if taken[at] = true; u.runs[i].marks != 0 {
+			} else if v.known[at] = &u.runs[i]; u.runs[i].marks != 0 {
 				v.marked = append(v.marked, markedRun{int(at), u.runs[i].marks})
 			}
 		}
@@ -62,10 +64,10 @@ func newView(locators []*Locator, runs catalog.Runs) *view {
 		}
 	}
 	slices.SortFunc(v.marked, func(a, b markedRun) int { return cmp.Compare(a.at, b.at) })
-	for at := range runs {
-		if n := len(v.covered) - 1; taken[at] && n >= 0 && v.covered[n].end == at && runs[at-1].Through == runs[at].After {
+	for at, r := range v.known {
+		if n := len(v.covered) - 1; r != nil && n >= 0 && v.covered[n].end == at && runs[at-1].Through == runs[at].After {
 			v.covered[n].end++
-		} else if taken[at] {
+		} else if r != nil {
 			v.covered = append(v.covered, stretch{at, at + 1})
 		}
 	}
