@@ -390,11 +390,28 @@ type Verification struct {
 // Verify has every server read its state, and every node all the history on its disk, and compares the
 // results. Appends go on meanwhile. It takes about a second for each two million events.
 func (a Admin) Verify(ctx context.Context) (Verification, error) {
+	return a.verify(ctx, func() *pb.AgeRange { return nil })
+}
+
+// VerifyBetween is Verify, but of the archive it reads only what was appended between two times, and a little more. So a long
+// history can be checked a day at a time. The times count back from now, in service time. It needs version 7 of the cluster.
+func (a Admin) VerifyBetween(ctx context.Context, since, until time.Time) (Verification, error) {
+	if until.Before(since) {
+		return Verification{}, pb.Errorf(pb.Code_CODE_INVALID, "the stretch to verify ends before it begins")
+	}
+	return a.verify(ctx, func() *pb.AgeRange {
+		const margin = time.Minute // for the way to the log, so that stretches which meet leave nothing out
+		now := a.client.clock.Wall()
+		return &pb.AgeRange{YoungestMs: now.Sub(until).Milliseconds(), OldestMs: now.Sub(since).Milliseconds() + margin.Milliseconds()}
+	})
+}
+
+func (a Admin) verify(ctx context.Context, ages func() *pb.AgeRange) (Verification, error) {
 	status, err := a.Status(ctx)
 	if err != nil {
 		return Verification{}, err
 	}
-	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Verify{Verify: &pb.VerifyRequest{}}}, 0)
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Verify{Verify: &pb.VerifyRequest{Archived: ages()}}}, 0)
 	if err != nil {
 		return Verification{}, err
 	}

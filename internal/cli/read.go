@@ -82,12 +82,16 @@ func (c readCmd) noteUnused(a *app, client *driftproof.Client) {
 }
 
 func parseSince(text string, now time.Time) (time.Time, error) {
+	return parseTime("--since", text, now)
+}
+
+func parseTime(flag, text string, now time.Time) (time.Time, error) {
 	if ago, err := parseAge(text); err == nil {
 		return now.Add(-ago), nil
 	}
 	t, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return t, fmt.Errorf("--since takes a time such as 2030-01-31T08:00:00Z or a duration such as 15m, not %q", text)
+		return t, fmt.Errorf("%s takes a time such as 2030-01-31T08:00:00Z or a duration such as 15m, not %q", flag, text)
 	}
 	return t, nil
 }

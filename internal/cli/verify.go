@@ -2,20 +2,27 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
 
-type verifyCmd struct{ format }
+type verifyCmd struct {
+	format
+	Since string `placeholder:"TIME" help:"Read the archive only from this time on: RFC 3339, or a duration ago such as 24h."`
+	Until string `placeholder:"TIME" help:"Read the archive only up to this time."`
+}
 
 func (verifyCmd) Help() string {
-	return `Every server reads its state, and every node all the history on its disk, as of one log position, while appends go on. That takes about a second for each two million events, whatever --timeout says. The nodes also read all of the archive, once between them. The exit code is 0 only if all nodes answered and agree.
+	return `Every server reads its state, and every node all the history on its disk, as of one log position, while appends go on. That takes about a second for each two million events, whatever --timeout says. The nodes also read all of the archive, once between them. For a large one, check a day at a time with --since and --until. The exit code is 0 only if all nodes answered and agree.
 
 A node that meets a damaged run repairs it from a peer, so verify again. If one node still differs from the rest, stop it, empty its data folder and start it.
 
-Example:
+Examples:
 
-    driftproof verify`
+    driftproof verify
+    driftproof verify --since 2030-01-30T00:00:00Z --until 2030-01-31T00:00:00Z`
 }
 
 type verifyView struct {
@@ -27,6 +34,18 @@ type verifyView struct {
 }
 
 func (c verifyCmd) Run(a *app) error {
+	now := a.clock.Wall()
+	since, until := time.Time{}, now
+	var failures [2]error
+	if c.Since != "" {
+		since, failures[0] = parseTime("--since", c.Since, now)
+	}
+	if c.Until != "" {
+		until, failures[1] = parseTime("--until", c.Until, now)
+	}
+	if err := errors.Join(failures[:]...); err != nil {
+		return err
+	}
 	return a.withClient(func(client *driftproof.Client) error {
 		// This needs a quorum, and says within the timeout if there is none.
 		if err := a.within(func(ctx context.Context) error {
@@ -35,7 +54,13 @@ func (c verifyCmd) Run(a *app) error {
 		}); err != nil {
 			return err
 		}
-		v, err := client.Admin().Verify(a.ctx)
+		verify := client.Admin().Verify
+		if c.Since != "" || c.Until != "" {
+			verify = func(ctx context.Context) (driftproof.Verification, error) {
+				return client.Admin().VerifyBetween(ctx, since, until)
+			}
+		}
+		v, err := verify(a.ctx)
 		switch {
 		case err != nil:
 			return a.explain(a.ctx, err)

@@ -3426,7 +3426,9 @@ func (x *CutRequest) GetMark() uint64 {
 
 // VerifyRequest has every server begin a Digest at the log index that the request gets.
 type VerifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From version 7: of the archive, only the runs are read that reach into these ages, in service time.
+	Archived      *AgeRange `protobuf:"bytes,1,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3461,6 +3463,65 @@ func (*VerifyRequest) Descriptor() ([]byte, []int) {
 	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
+func (x *VerifyRequest) GetArchived() *AgeRange {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
+type AgeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	YoungestMs    int64                  `protobuf:"varint,1,opt,name=youngest_ms,json=youngestMs,proto3" json:"youngest_ms,omitempty"`
+	OldestMs      int64                  `protobuf:"varint,2,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgeRange) Reset() {
+	*x = AgeRange{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgeRange) ProtoMessage() {}
+
+func (x *AgeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgeRange.ProtoReflect.Descriptor instead.
+func (*AgeRange) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AgeRange) GetYoungestMs() int64 {
+	if x != nil {
+		return x.YoungestMs
+	}
+	return 0
+}
+
+func (x *AgeRange) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
 type DigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3472,7 +3533,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3545,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3558,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -3535,7 +3596,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3608,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3621,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -3633,7 +3694,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3706,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3719,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -3702,7 +3763,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3775,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3788,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -3761,7 +3822,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3834,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3847,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -3870,7 +3931,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3943,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3956,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -4083,7 +4144,7 @@ type KeyRate struct {
 
 func (x *KeyRate) Reset() {
 	*x = KeyRate{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4156,7 @@ func (x *KeyRate) String() string {
 func (*KeyRate) ProtoMessage() {}
 
 func (x *KeyRate) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4169,7 @@ func (x *KeyRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRate.ProtoReflect.Descriptor instead.
 func (*KeyRate) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyRate) GetBinding() uint64 {
@@ -4140,7 +4201,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4213,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4226,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -4201,7 +4262,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4274,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4287,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -4256,7 +4317,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[36]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4329,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[36]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4383,7 @@ type Placement_Node struct {
 
 func (x *Placement_Node) Reset() {
 	*x = Placement_Node{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4395,7 @@ func (x *Placement_Node) String() string {
 func (*Placement_Node) ProtoMessage() {}
 
 func (x *Placement_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4654,8 +4715,13 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03set\x18\x03 \x01(\rR\x03set\" \n" +
 	"\n" +
 	"CutRequest\x12\x12\n" +
-	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\x0f\n" +
-	"\rVerifyRequest\"=\n" +
+	"\x04mark\x18\x01 \x01(\x06R\x04mark\"J\n" +
+	"\rVerifyRequest\x129\n" +
+	"\barchived\x18\x01 \x01(\v2\x1d.driftproof.internal.AgeRangeR\barchived\"H\n" +
+	"\bAgeRange\x12\x1f\n" +
+	"\vyoungest_ms\x18\x01 \x01(\x03R\n" +
+	"youngestMs\x12\x1b\n" +
+	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\"=\n" +
 	"\rDigestRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfc\x01\n" +
@@ -4739,7 +4805,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -4767,178 +4833,179 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ArchiveChange)(nil),          // 23: driftproof.internal.ArchiveChange
 	(*CutRequest)(nil),             // 24: driftproof.internal.CutRequest
 	(*VerifyRequest)(nil),          // 25: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),          // 26: driftproof.internal.DigestRequest
-	(*Digest)(nil),                 // 27: driftproof.internal.Digest
-	(*CopyDigest)(nil),             // 28: driftproof.internal.CopyDigest
-	(*Genesis)(nil),                // 29: driftproof.internal.Genesis
-	(*LinkHello)(nil),              // 30: driftproof.internal.LinkHello
-	(*Topology)(nil),               // 31: driftproof.internal.Topology
-	(*KeyRate)(nil),                // 32: driftproof.internal.KeyRate
-	(*Membership)(nil),             // 33: driftproof.internal.Membership
-	(*Memberships)(nil),            // 34: driftproof.internal.Memberships
-	nil,                            // 35: driftproof.internal.Welcome.ZonesEntry
-	(*LabelSurvey_Stretch)(nil),    // 36: driftproof.internal.LabelSurvey.Stretch
-	(*Placement_Node)(nil),         // 37: driftproof.internal.Placement.Node
-	nil,                            // 38: driftproof.internal.Topology.ZonesEntry
-	(*Revocations)(nil),            // 39: driftproof.v1.Revocations
-	(*OpenSessionRequest)(nil),     // 40: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 41: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 42: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 43: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 44: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 45: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 46: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 47: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 48: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 49: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 50: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 51: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 52: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 53: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 54: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 55: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 56: driftproof.v1.RevokeKeyRequest
-	(*LimitKeyRequest)(nil),        // 57: driftproof.v1.LimitKeyRequest
-	(*StampRequest)(nil),           // 58: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 59: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 60: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 61: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 62: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 63: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 64: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 65: driftproof.internal.SplitGroup
-	(*History)(nil),                // 66: driftproof.internal.History
-	(*Halt)(nil),                   // 67: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 68: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 69: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 70: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 71: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 72: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 73: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 74: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 75: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 76: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 77: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 78: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 79: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 80: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 81: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 82: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 83: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 84: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 85: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 86: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 87: driftproof.v1.Member
-	(*CompareRequest)(nil),         // 88: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 89: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 90: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 91: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 92: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 93: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 94: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 95: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 96: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 97: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 98: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 99: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 100: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 101: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 102: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 103: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 104: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 105: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 106: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 107: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 108: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 109: driftproof.internal.Epoch
+	(*AgeRange)(nil),               // 26: driftproof.internal.AgeRange
+	(*DigestRequest)(nil),          // 27: driftproof.internal.DigestRequest
+	(*Digest)(nil),                 // 28: driftproof.internal.Digest
+	(*CopyDigest)(nil),             // 29: driftproof.internal.CopyDigest
+	(*Genesis)(nil),                // 30: driftproof.internal.Genesis
+	(*LinkHello)(nil),              // 31: driftproof.internal.LinkHello
+	(*Topology)(nil),               // 32: driftproof.internal.Topology
+	(*KeyRate)(nil),                // 33: driftproof.internal.KeyRate
+	(*Membership)(nil),             // 34: driftproof.internal.Membership
+	(*Memberships)(nil),            // 35: driftproof.internal.Memberships
+	nil,                            // 36: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 37: driftproof.internal.LabelSurvey.Stretch
+	(*Placement_Node)(nil),         // 38: driftproof.internal.Placement.Node
+	nil,                            // 39: driftproof.internal.Topology.ZonesEntry
+	(*Revocations)(nil),            // 40: driftproof.v1.Revocations
+	(*OpenSessionRequest)(nil),     // 41: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 42: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 43: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 44: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 45: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 46: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 47: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 48: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 49: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 50: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 51: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 52: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 53: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 54: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 55: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 56: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 57: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 58: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 59: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 60: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 61: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 62: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 63: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 64: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 65: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 66: driftproof.internal.SplitGroup
+	(*History)(nil),                // 67: driftproof.internal.History
+	(*Halt)(nil),                   // 68: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 69: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 70: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 71: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 72: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 73: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 74: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 75: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 76: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 77: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 78: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 79: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 80: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 81: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 82: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 83: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 84: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 85: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 86: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 87: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 88: driftproof.v1.Member
+	(*CompareRequest)(nil),         // 89: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 90: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 91: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 92: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 93: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 94: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 95: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 96: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 97: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 98: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 99: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 100: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 101: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 102: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 103: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 104: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 105: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 106: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 107: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 108: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 109: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 110: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	35,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	39,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
-	40,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	41,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	42,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	43,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	44,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	45,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	46,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	47,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	48,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	49,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	50,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	51,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	52,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	53,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	54,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	55,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	56,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	57,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	36,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	40,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
+	41,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	42,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	43,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	44,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	45,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	46,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	47,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	48,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	49,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	50,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	51,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	52,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	53,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	54,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	55,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	56,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	57,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	58,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
 	24,  // 20: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
 	25,  // 21: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	58,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	59,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	60,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	61,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	59,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	60,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	61,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	62,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
 	18,  // 26: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
 	15,  // 27: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	23,  // 28: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	62,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	63,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
 	17,  // 30: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	63,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	64,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
 	19,  // 32: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
 	16,  // 33: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	64,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	65,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	66,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	67,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	65,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	66,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	67,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	68,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
 	18,  // 38: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
-	68,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	69,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
 	5,   // 40: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	69,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	70,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	71,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	72,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	73,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	74,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	75,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	76,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	77,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	78,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	79,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	80,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	81,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	82,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	83,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	84,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	85,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	26,  // 58: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	86,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	70,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	71,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	72,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	73,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	74,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	75,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	76,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	77,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	78,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	79,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	80,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	81,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	82,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	83,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	84,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	85,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	86,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	27,  // 58: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	87,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
 	20,  // 60: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
 	8,   // 61: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
 	12,  // 62: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	79,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	87,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	80,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	88,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
 	13,  // 65: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
-	88,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	89,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	90,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	91,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	92,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	93,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	94,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	95,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	96,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	97,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	55,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	98,  // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	99,  // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	27,  // 79: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	100, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	101, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	89,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	90,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	91,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	92,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	93,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	94,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	95,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	96,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	97,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	98,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	56,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	99,  // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	100, // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	28,  // 79: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	101, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	102, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
 	14,  // 82: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	102, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	103, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	104, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	103, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	104, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	105, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
 	6,   // 86: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
 	9,   // 87: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
 	7,   // 88: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
@@ -4946,31 +5013,32 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	9,   // 90: driftproof.internal.Pass.spare:type_name -> driftproof.internal.Pass
 	3,   // 91: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
 	4,   // 92: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	89,  // 93: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	105, // 94: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	105, // 95: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
-	36,  // 96: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	37,  // 97: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
+	90,  // 93: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	106, // 94: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	106, // 95: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
+	37,  // 96: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	38,  // 97: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
 	22,  // 98: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	28,  // 99: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	27,  // 100: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	55,  // 101: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	106, // 102: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	107, // 103: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	87,  // 104: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	108, // 105: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	39,  // 106: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
-	19,  // 107: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	32,  // 108: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
-	109, // 109: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	38,  // 110: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	87,  // 111: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	33,  // 112: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	26,  // 99: driftproof.internal.VerifyRequest.archived:type_name -> driftproof.internal.AgeRange
+	29,  // 100: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	28,  // 101: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	56,  // 102: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	107, // 103: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	108, // 104: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	88,  // 105: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	109, // 106: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	40,  // 107: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
+	19,  // 108: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	33,  // 109: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	110, // 110: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	39,  // 111: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	88,  // 112: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	34,  // 113: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -5087,7 +5155,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

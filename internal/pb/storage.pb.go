@@ -1024,9 +1024,12 @@ type SetReport struct {
 	// It is empty until the node has a ledger.
 	OnlyInBundles []uint64 `protobuf:"varint,41,rep,packed,name=only_in_bundles,json=onlyInBundles,proto3" json:"only_in_bundles,omitempty"`
 	// The indexes of the latest erasures that have ended in the node's files of the set, and that it has seen end in the archive.
-	Erased        uint64      `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
-	ArchiveErased uint64      `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
-	Loan          *LedgerLoan `protobuf:"bytes,230,opt,name=loan,proto3" json:"loan,omitempty"`
+	Erased        uint64 `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
+	ArchiveErased uint64 `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
+	// From version 7: the erasure on which it last worked in the archive, and the percentage of the archived bytes that it has seen to.
+	ArchiveErasing        uint64      `protobuf:"varint,32,opt,name=archive_erasing,json=archiveErasing,proto3" json:"archive_erasing,omitempty"`
+	ArchiveErasingPercent uint32      `protobuf:"varint,33,opt,name=archive_erasing_percent,json=archiveErasingPercent,proto3" json:"archive_erasing_percent,omitempty"`
+	Loan                  *LedgerLoan `protobuf:"bytes,230,opt,name=loan,proto3" json:"loan,omitempty"`
 	// The epochs through the last recovery that its folder has entered, and the latest commit that it has seen.
 	Epochs        []*Epoch `protobuf:"bytes,250,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	Seen          *LogMark `protobuf:"bytes,251,opt,name=seen,proto3" json:"seen,omitempty"`
@@ -1193,6 +1196,20 @@ func (x *SetReport) GetErased() uint64 {
 func (x *SetReport) GetArchiveErased() uint64 {
 	if x != nil {
 		return x.ArchiveErased
+	}
+	return 0
+}
+
+func (x *SetReport) GetArchiveErasing() uint64 {
+	if x != nil {
+		return x.ArchiveErasing
+	}
+	return 0
+}
+
+func (x *SetReport) GetArchiveErasingPercent() uint32 {
+	if x != nil {
+		return x.ArchiveErasingPercent
 	}
 	return 0
 }
@@ -1535,7 +1552,9 @@ type HistoryCall struct {
 	// Of retention, in nanoseconds.
 	Now      int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
 	Archived []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
-	Erase    uint64   `protobuf:"varint,40,opt,name=erase,proto3" json:"erase,omitempty"`
+	// Of a digest, from version 7: see storage.Checkpoint.
+	ArchivedWithin []int64 `protobuf:"varint,21,rep,packed,name=archived_within,json=archivedWithin,proto3" json:"archived_within,omitempty"`
+	Erase          uint64  `protobuf:"varint,40,opt,name=erase,proto3" json:"erase,omitempty"`
 	// Of upkeep: the storage.Job, how many streams there are, and the service time of the last whole sweep of retention.
 	Job           uint32 `protobuf:"varint,41,opt,name=job,proto3" json:"job,omitempty"`
 	Streams       uint32 `protobuf:"varint,42,opt,name=streams,proto3" json:"streams,omitempty"`
@@ -1763,6 +1782,13 @@ func (x *HistoryCall) GetArchived() []string {
 	return nil
 }
 
+func (x *HistoryCall) GetArchivedWithin() []int64 {
+	if x != nil {
+		return x.ArchivedWithin
+	}
+	return nil
+}
+
 func (x *HistoryCall) GetErase() uint64 {
 	if x != nil {
 		return x.Erase
@@ -1885,7 +1911,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x12(\n" +
 	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSetting\x12\x13\n" +
-	"\x04zone\x18\x90\x03 \x01(\tR\x04zoneJ\x04\b\x01\x10\x02\"\x84\x06\n" +
+	"\x04zone\x18\x90\x03 \x01(\tR\x04zoneJ\x04\b\x01\x10\x02\"\xe5\x06\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
@@ -1907,7 +1933,9 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\rmerge_backlog\x18\x0f \x01(\rR\fmergeBacklog\x12&\n" +
 	"\x0fonly_in_bundles\x18) \x03(\x04R\ronlyInBundles\x12\x16\n" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
-	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x124\n" +
+	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x12'\n" +
+	"\x0farchive_erasing\x18  \x01(\x04R\x0earchiveErasing\x126\n" +
+	"\x17archive_erasing_percent\x18! \x01(\rR\x15archiveErasingPercent\x124\n" +
 	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x123\n" +
 	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x121\n" +
 	"\x04seen\x18\xfb\x01 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seenJ\x04\b\x02\x10\x03J\x04\b(\x10)\"y\n" +
@@ -1933,7 +1961,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05short\x18\a \x01(\bR\x05short\x12\x16\n" +
 	"\x06sealed\x18\b \x01(\x04R\x06sealed\x12\x15\n" +
 	"\x05epoch\x18\xfa\x01 \x01(\x06R\x05epoch\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xb8\x06\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xe1\x06\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1965,7 +1993,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\boverlaps\x18\xa6\x03 \x01(\bR\boverlaps\x12\x17\n" +
 	"\x06labels\x18\xe6\x01 \x01(\bR\x06labels\x12\x10\n" +
 	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x1a\n" +
-	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +
+	"\barchived\x18\x14 \x03(\tR\barchived\x12'\n" +
+	"\x0farchived_within\x18\x15 \x03(\x03R\x0earchivedWithin\x12\x14\n" +
 	"\x05erase\x18( \x01(\x04R\x05erase\x12\x10\n" +
 	"\x03job\x18) \x01(\rR\x03job\x12\x18\n" +
 	"\astreams\x18* \x01(\rR\astreams\x12\x14\n" +

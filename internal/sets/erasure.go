@@ -27,7 +27,8 @@ func ErasureWaits(e *pb.ErasureState, views []View, servers []*pb.Member, report
 				r := reports[m.GetId()]
 				return r.Of(v.ID).GetArchiveErased() == index && CurrentPlace(r.GetArchive()).GetClaim() == CurrentPlace(places).GetClaim()
 			}) {
-				waits = append(waits, fmt.Sprintf("set %d: any runs in the archive are being rewritten, and the old ones deleted%s", v.ID, problemOf(v, reports)))
+				waits = append(waits, fmt.Sprintf("set %d: any runs in the archive are being rewritten, and the old ones deleted%s%s",
+					v.ID, progressOf(index, v, reports), problemOf(v, reports)))
 			}
 		}
 		return waits
@@ -77,6 +78,20 @@ func lostSetWait(views []View, r Report) string {
 		}
 	}
 	return ""
+}
+
+// progressOf says how far the node has come that is furthest with the set's archive.
+func progressOf(index uint64, v View, reports map[uint64]Report) string {
+	var percent uint32
+	for _, m := range Nodes(v) {
+		if own := reports[m.GetId()].Of(v.ID); own.GetArchiveErasing() == index {
+			percent = max(percent, own.GetArchiveErasingPercent())
+		}
+	}
+	if percent == 0 || percent >= 100 {
+		return ""
+	}
+	return fmt.Sprintf(" (%d%% done)", percent)
 }
 
 func problemOf(v View, reports map[uint64]Report) string {

@@ -1,6 +1,7 @@
 package sets
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -49,6 +50,10 @@ func TestAnErasureTakesEveryNodeAndThenEachSetsArchive(t *testing.T) {
 	e.Disks, reports[1].Sets[0].ArchiveErased = index, index
 	if DecideErasure(nil, e, views, servers, reports) != nil {
 		t.Error("it did not wait for set 1's archive")
+	}
+	reports[2].Sets[1].ArchiveErasing, reports[2].Sets[1].ArchiveErasingPercent = index, 37
+	if waits := ErasureWaits(e, views, servers, reports); len(waits) != 1 || !strings.Contains(waits[0], "(37% done)") {
+		t.Errorf("it waits for %q", waits)
 	}
 	if reports[2].Sets[1].ArchiveErased = index; DecideErasure(nil, e, views, servers, reports).GetErasedArchive() != index {
 		t.Error("it did not end")

@@ -190,6 +190,8 @@ type Checkpoint struct {
 	Index uint64
 	// Archived is the ledger's list of runs.
 	Archived []string
+	// Within, if it has two service times in milliseconds, leaves out the archived runs that do not reach in between them.
+	Within []int64
 	// Stream returns a stream's latest token and first kept number, or zeros if it did not exist.
 	Stream func(wire.ShardID) (token wire.Token, first wire.Seq)
 }

@@ -1,15 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -19,8 +21,16 @@ import (
 func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 	archived := archiver.Counting(at.Archived)
 	d := digester{ctx: ctx, at: at, Digest: Digest{Archived: archived.Reach(catalog.Origin)}}
+	objects := run.Extent{After: catalog.Origin, Through: math.MaxUint64}
+	if d.after = catalog.Origin; len(at.Within) == 2 {
+		var err error
+		if objects, err = s.stretchWithin(ctx, at.Within[0], at.Within[1]); err != nil {
+			return Digest{}, err
+		}
+		d.after = d.Archived // the ranges that ended before that are in the objects, which all nodes share
+	}
 	// This may take hours, during which runs are merged. So each step takes whatever then holds the next index.
-	for d.after = catalog.Origin; d.after < at.Index; {
+	for d.after < at.Index {
 		before := d
 		err := s.attempt(ctx, func(l *layout) error {
 			d = before
@@ -46,25 +56,41 @@ func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 			return Digest{}, err
 		}
 	}
-	return d.Digest, s.checkObjects(ctx)
+	return d.Digest, s.checkObjects(ctx, objects)
 }
 
-// checkObjects opens the object of each archived run, and reads this node's share of them through. That may take hours,
-// so it looks at the ledger afresh for each, and passes over the failure of one that has been replaced meanwhile.
-func (s *set) checkObjects(ctx context.Context) error {
-	var seen *pb.SetState
-	var archived catalog.Runs
-	next := func(after uint64) (catalog.Run, bool) {
-		if state := s.layout.Load().state; state != seen {
-			seen, archived = state, archiver.Counting(state.GetArchived())
+// stretchWithin returns the stretch of the log whose runs reach in between two service times. It opens only a few of them.
+func (s *set) stretchWithin(ctx context.Context, from, until int64) (within run.Extent, _ error) {
+	err := s.attempt(ctx, func(l *layout) (err error) {
+		find := func(isPast func(run.Header) bool) uint64 {
+			i := sort.Search(len(l.runs), func(i int) bool {
+				h, failed := s.header(l.runs[i])
+				err = cmp.Or(err, failed)
+				return err != nil || isPast(h)
+			})
+			if i == len(l.runs) {
+				return math.MaxUint64
+			}
+			return l.runs[i].After
 		}
-		if later := archived.From(after); len(later) > 0 {
+		within.After = find(func(h run.Header) bool { return h.EndMilli >= from })
+		within.Through = find(func(h run.Header) bool { return h.StartMilli > until })
+		return err
+	})
+	return within, err
+}
+
+// checkObjects opens the object of each archived run in a stretch, and reads this node's share of them through. That may take hours,
+// so it looks at the ledger afresh for each, and passes over the failure of one that has been replaced meanwhile.
+func (s *set) checkObjects(ctx context.Context, within run.Extent) error {
+	next := func(after uint64) (catalog.Run, bool) {
+		if later := s.archiver.Committed().Overlap(after, within.Through); len(later) > 0 {
 			return later[0], true
 		}
 		return catalog.Run{}, false
 	}
 	members := s.layout.Load().state.GetMembers()
-	for r, ok := next(catalog.Origin); ok; {
+	for r, ok := next(within.After); ok; {
 		var err error
 		if r.Events > 0 {
 			err = s.archiver.Reach(ctx, r)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
@@ -136,5 +137,39 @@ func TestAGroupOfExpiredObjectsTakesOneUploadWithNoEvent(t *testing.T) {
 	must(t, err)
 	if n.check(); countRuns(bucket.written) != 2 || len(r.runs) != 4 || len(slices.DeleteFunc(objects, isClaim)) != 4 {
 		t.Errorf("after %d uploads the ledger has %v, and the bucket %v", countRuns(bucket.written), r.runs, objects)
+	}
+}
+
+func TestAVerificationOfSomeTimesReadsOnlyTheirObjects(t *testing.T) {
+	t.Parallel()
+	n, bucket, r := withManyObjects(t, 20)
+	n.until("it has opened them", func() bool { return n.report().GetComplete() >= n.sealed })
+	within := func(first, last int) error {
+		from, err := n.header(n.runs()[first])
+		must(t, err)
+		until, err := n.header(n.runs()[last])
+		must(t, err)
+		bucket.read.Clear()
+		_, err = n.remote.Set(0).Digest(t.Context(), n.latest(), Checkpoint{Index: n.sealed, Archived: r.runs, Within: []int64{from.EndMilli, until.EndMilli - 1},
+			Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
+		return err
+	}
+	must(t, bucket.Delete(t.Context(), n.archiver.ObjectName(n.runs()[9].Info)))
+	if err := within(5, 8); err != nil || countRuns(bucket.read) != 4 {
+		t.Errorf("it has read %d objects: %v", countRuns(bucket.read), err)
+	}
+	if within(9, 11) == nil || within(7, 9) == nil {
+		t.Error("it passed though an object is missing")
+	}
+}
+
+func TestAnErasureTellsHowMuchOfTheArchiveItHasSeenTo(t *testing.T) {
+	t.Parallel()
+	n, _, _ := withManyObjects(t, 4)
+	index := n.sealed
+	n.set.erasure.markClean(index, n.runs()[0].Info)
+	must(t, n.archiver.EndErasure(t.Context(), index, n.history.first))
+	if r := n.report(); r.GetArchiveErasing() != index || r.GetArchiveErasingPercent() < 20 || r.GetArchiveErasingPercent() > 30 || r.GetArchiveErased() != 0 {
+		t.Errorf("it reports %v", r)
 	}
 }

@@ -278,7 +278,7 @@ func (h remoteSet) Expire(ctx context.Context, at At, rules Retention) error {
 }
 
 func (h remoteSet) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
-	r, err := h.call(ctx, typeDigest, at, &pb.HistoryCall{Index: of.Index, Archived: of.Archived}, func(id wire.ShardID) row {
+	r, err := h.call(ctx, typeDigest, at, &pb.HistoryCall{Index: of.Index, Archived: of.Archived, ArchivedWithin: of.Within}, func(id wire.ShardID) row {
 		token, first := of.Stream(id)
 		return row{uint64(first), uint64(token)}
 	}, nil)

@@ -157,7 +157,7 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 	case typeExpire:
 		return c.expire(ctx)
 	case typeDigest:
-		d, err := c.Digest(ctx, c.at, Checkpoint{Index: c.args.GetIndex(), Archived: c.args.GetArchived(),
+		d, err := c.Digest(ctx, c.at, Checkpoint{Index: c.args.GetIndex(), Archived: c.args.GetArchived(), Within: c.args.GetArchivedWithin(),
 			Stream: func(id wire.ShardID) (wire.Token, wire.Seq) { return wire.Token(c.table.row(id)[1]), c.table.first(id) }})
 		c.result, _ = binary.Append(nil, binary.LittleEndian, &d) // a fixed-size struct cannot fail
 		return err

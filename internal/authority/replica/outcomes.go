@@ -25,8 +25,8 @@ func (r *Replica) watch(entries []consensus.Entry, outcomes []state.Outcome) (c 
 			r.noteEpochs()
 			r.noteRecovery(out)
 		}
-		if out.Verify {
-			r.beginVerification()
+		if out.Verify != nil {
+			r.beginVerification(out.Verify.GetArchived())
 		}
 		if len(out.Cuts) > 0 {
 			r.reachCut(out.Cuts)

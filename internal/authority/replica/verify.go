@@ -44,7 +44,7 @@ type verification struct {
 }
 
 // beginVerification starts a digest at the entry just applied, in place of any earlier one. The caller holds r.mu.
-func (r *Replica) beginVerification() {
+func (r *Replica) beginVerification(ages *pb.AgeRange) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	v := &verification{index: r.index, cancel: cancel, expiry: r.cfg.Clock.AfterFunc(verifyTimeout, cancel),
 		wanted: make(chan struct{}), done: make(chan struct{})}
@@ -58,6 +58,9 @@ func (r *Replica) beginVerification() {
 	checkpoints := make([]storage.Checkpoint, len(sources))
 	for i, src := range sources {
 		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: controller.ArchivedRuns(r.machine, src.Set), Stream: streams.Of}
+		if now := r.machine.ServiceTime().Milliseconds(); ages != nil {
+			checkpoints[i].Within = []int64{now - max(ages.GetOldestMs(), 0), now - max(ages.GetYoungestMs(), 0)}
+		}
 	}
 	context.AfterFunc(ctx, release) // even if the task hangs on the disk
 	r.tasks.Go(func() {

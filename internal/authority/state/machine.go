@@ -10,6 +10,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -114,8 +115,8 @@ type Outcome struct {
 	Recovered *pb.Recovery
 	// DroppedRules are the retention rules that a recovery has removed.
 	DroppedRules []*pb.RetentionRule
-	// Verify says that an operator wants the servers compared at this index.
-	Verify bool
+	// Verify, unless nil, says that an operator wants the servers compared at this index.
+	Verify *pb.VerifyRequest
 	// Cuts has the mark of each request for a run to end at this index.
 	Cuts []uint64
 	// Verdicts says that some ledger grew, and Sets that the result of Layout, SetState or Archived changed.
@@ -289,7 +290,11 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.erase(key)
 	case *pb.Request_Verify:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
-		m.out.Verify = m.out.Verify || err == nil
+		if err == nil && m.out.Verify == nil {
+			m.out.Verify = cmp.Or(r.GetVerify(), new(pb.VerifyRequest))
+		} else if err == nil {
+			m.out.Verify = new(pb.VerifyRequest) // one verification answers all the entry's requests, so it leaves nothing out
+		}
 		return &pb.Response{Body: &pb.Response_Digest{Digest: &pb.Digest{Index: m.index}}}, err
 	// Doors refuse the following from clients (see wire.Lane). Only the first of them is sent on behalf of a client.
 	case *pb.Request_MemberTurn:

@@ -24,6 +24,27 @@ func (ar *Archiver) Erased() uint64 {
 
 type erasedAt struct{ index, claim uint64 }
 
+type erasingAt struct {
+	index   uint64
+	percent uint32
+}
+
+// Erasing returns the erasure on which this node has last worked in the archive, and how much of the archive was then clean.
+func (ar *Archiver) Erasing() (index uint64, percent uint32) {
+	e := cmp.Or(ar.erasing.Load(), new(erasingAt))
+	return e.index, e.percent
+}
+
+func (ar *Archiver) noteErasing(index uint64, archived catalog.Runs) {
+	var clean, all int64
+	for _, a := range archived.Overlap(0, index) {
+		if all += a.Bytes; ar.set.IsClean(index, a.Info) {
+			clean += a.Bytes
+		}
+	}
+	ar.erasing.Store(&erasingAt{index, uint32(100 * float64(clean) / float64(max(all, 1)))})
+}
+
 // CheckUnattached fails if no archive is attached, and the node's setting may have objects of the set that the ledger does not name.
 // An earlier release leaves one if its first upload is cut short. Nothing then tells that place from a bare mount point, so
 // an erasure has every node look.
@@ -58,6 +79,7 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64, first func(wir
 	committed := ar.state().GetArchived()
 	archived, needed := Counting(committed), ar.neededObjects(committed)
 	clean := !slices.ContainsFunc(needed, func(name string) bool { info, _ := ar.ParseObject(name); return !ar.set.IsClean(index, info) })
+	ar.noteErasing(index, archived)
 	dirty := func(name string) bool {
 		info, ours := ar.ParseObject(name)
 		return ours && (!ar.set.IsClean(index, info) || ar.isOfLostHistory(info, index, archived))

@@ -19,6 +19,18 @@ const scrubBytes, scrubPause = 1 << 20, time.Second / 16
 // A bucket keeps checksums of its own, and may charge for each byte, so it is read this many times more slowly than a folder.
 const bucketSlowness = 16
 
+// longestPass is about the longest that reading all objects takes. A larger archive is read faster: a year's at twice the rate at which it grows.
+const longestPass = 180 * 24 * time.Hour
+
+// pauseInScrub returns the rest after each scrubBytes of an archive of some size.
+func pauseInScrub(bytes int64, isFolder bool) time.Duration {
+	pause := scrubPause
+	if !isFolder {
+		pause *= bucketSlowness
+	}
+	return min(pause, longestPass/time.Duration(bytes/scrubBytes+1))
+}
+
 // Scrub has the node that leads read the set's objects through, over and over, so that damage is found while a backup
 // may still have the events. It goes on beside the scrub, which a large archive would otherwise keep from the node's own runs.
 func (ar *Archiver) Scrub(ctx context.Context) {
@@ -30,11 +42,12 @@ func (ar *Archiver) Scrub(ctx context.Context) {
 		}
 	}
 	clock.Every(ctx, ar.cfg.Clock, ar.cfg.ScrubPause, func() {
-		pause = scrubPause
-		if at, err := ar.cfg.Places.current(); err == nil && !at.IsFolder() {
-			pause *= bucketSlowness
+		if !ar.leads.Load() {
+			return
 		}
 		runs := ar.set.Runs()
+		at, err := ar.cfg.Places.current()
+		pause = pauseInScrub(runs.Bytes(), err != nil || at.IsFolder())
 		start := rand.IntN(len(runs) + 1)
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
 			if r.Archived && ar.leads.Load() && ctx.Err() == nil {
