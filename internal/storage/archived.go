@@ -84,7 +84,7 @@ func (a archivedSet) Settled() catalog.Runs                 { return a.s.settled
 func (a archivedSet) Learn(c run.Cut)                       { a.s.learn(c) }
 func (a archivedSet) Suspect(failed *run.Error)             { a.s.repairer.Suspect(failed) }
 func (a archivedSet) AllowErasure(index uint64) error       { return a.s.allowErasure(index) }
-func (a archivedSet) Install(d *catalog.Draft) error        { return a.s.install(d) }
+func (a archivedSet) Install(d ...*catalog.Draft) error     { return a.s.install(d...) }
 func (a archivedSet) IsClean(index uint64, r run.Info) bool { return a.s.erasure.isClean(index, r) }
 func (a archivedSet) MayShare(index uint64, r catalog.Run) bool {
 	return a.s.erasure.mayShare(index, r)

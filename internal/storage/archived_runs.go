@@ -1,5 +1,56 @@
 package storage
 
-import "github.com/driftproof/driftproof/internal/storage/catalog"
+import (
+	"slices"
 
-func (a archivedSet) InstallAll(drafts ...*catalog.Draft) error { return a.s.install(drafts...) }
+	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// A node that lacks a stretch of old history, as on a new disk, takes the archived runs from its ledger, and copies nothing of them.
+// See journal/a-year-of-objects.md.
+
+// recordedAtOnce bounds how long a new run waits for the folder.
+const recordedAtOnce = 4096
+
+// mayRecord reports whether the node can take a committed run in that way. An earlier release takes an empty index for a damaged one.
+func (s *set) mayRecord(r catalog.Run) bool {
+	return r.Events > 0 && len(s.catalog.Runs().Overlap(r.After, r.Through)) == 0 && !s.catalog.WasLost(r.Info) && s.node.atVersion7()
+}
+
+// comingFromLedger returns the end of the old archived runs while the node has yet to record them, and otherwise 0. It records the oldest first.
+// Meanwhile it asks no peer for that stretch, whose list is long.
+func (s *set) comingFromLedger() uint64 {
+	if old := archiver.Old(s.archiver.Committed()); len(old) > 0 && s.mayRecord(old[len(old)-1]) {
+		return old[len(old)-1].Through
+	}
+	return 0
+}
+
+func (a archivedSet) Record(committed catalog.Runs) error {
+	s := a.s
+	lacking := slices.DeleteFunc(slices.Clone(committed), func(r catalog.Run) bool { return !s.mayRecord(r) })
+	for batch := range slices.Chunk(lacking, recordedAtOnce) {
+		if err := s.recordArchived(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordArchived takes runs that a current ledger names, which are therefore of this history.
+func (s *set) recordArchived(runs catalog.Runs) error {
+	if err := s.allowIfCurrent(); err != nil {
+		return err
+	} else if err := s.saveBegan(); err != nil {
+		return err
+	}
+	defer s.runsChanged()
+	for i, r := range runs {
+		if i == len(runs)-1 || runs[i+1].After != r.Through {
+			s.learn(run.Cut{Index: r.Through, Digest: r.Digest})
+		}
+	}
+	return s.catalog.Record(runs)
+}

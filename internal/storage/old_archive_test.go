@@ -173,3 +173,25 @@ func TestAnErasureTellsHowMuchOfTheArchiveItHasSeenTo(t *testing.T) {
 		t.Errorf("it reports %v", r)
 	}
 }
+
+func TestANewDiskTakesTheOldArchivedRunsFromTheLedger(t *testing.T) {
+	t.Parallel()
+	const objects = 100
+	n, bucket, r := withManyObjects(t, objects)
+	n.shut()
+	fs := newMem(2)
+	n.fs, n.options.IndexCache = fs, 1
+	bucket.read.Clear()
+	n.open()
+	n.until("it is complete", func() bool { return n.tryArchive(r, false) == nil && n.report().GetComplete() >= n.sealed })
+	if countRuns(bucket.read) > 64 || n.countRuns(isArchived) != objects {
+		t.Errorf("it has read %d objects, and has %d runs", countRuns(bucket.read), n.countRuns(isArchived))
+	}
+	n.shut()
+	fs.Crash()
+	if n.open(); n.countRuns(isArchived) != objects {
+		t.Errorf("after a power cut it has %d runs", n.countRuns(isArchived))
+	}
+	n.apply()
+	n.check()
+}

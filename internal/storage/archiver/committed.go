@@ -76,3 +76,7 @@ func Unmatched(runs, other catalog.Runs) (lacking catalog.Runs) {
 	}
 	return lacking
 }
+
+// Old returns those of the committed runs that a node may take without their indexes. It gets the newest from its peers if it
+// can, since one of those may still have the only sound copy.
+func Old(committed catalog.Runs) catalog.Runs { return committed[:max(len(committed)-atEachEnd, 0)] }

@@ -64,7 +64,7 @@ func (ar *Archiver) scrubObject(ctx context.Context, r catalog.Run, pace func(in
 	}
 	defer h.Release()
 	err = h.Verify(ctx, pacedReader{ar.Bulk(ctx, r.Info), pace})
-	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock && ctx.Err() == nil {
+	if failed, ok := errors.AsType[*run.Error](err); ok && (failed.InBlock || failed.InObject) && ctx.Err() == nil {
 		ar.set.Suspect(failed)
 	} else if err == nil {
 		ar.CheckIndex(ctx, r)
