@@ -246,8 +246,11 @@ func (rp *Repairer) copyStretch(ctx context.Context, peer *pb.Member, r catalog.
 	return drafts, nil
 }
 
+// archivedPerPass bounds the objects that one pass of the scrub opens. Opening one may read megabytes.
+const archivedPerPass = 256
+
 // scrub slowly checks every run, over and over, so that damage is found while a peer still has a
-// sound copy. Each pass starts at a random run, so that restarts do not keep it from the rest.
+// sound copy. Each pass starts at a random run, so that restarts do not keep it from the rest. The archived runs of a long history take many passes.
 func (rp *Repairer) scrub(ctx context.Context) {
 	read := 0
 	pace := func(n int) {
@@ -256,11 +259,21 @@ func (rp *Repairer) scrub(ctx context.Context) {
 			_ = clock.Sleep(ctx, rp.Clock, scrubPause)
 		}
 	}
+	var next uint64 // where the last pass left off among the archived runs, or 0
 	// The first rest is short, so that a node which restarts often gets to it too.
 	for rest := rp.ScrubPause / 20; clock.Sleep(ctx, rp.Clock, rest) == nil; rest = rp.ScrubPause {
-		runs := rp.Set.Runs()
+		runs, archived := rp.Set.Runs(), 0
 		start := rand.IntN(len(runs) + 1)
+		if next != 0 {
+			start, next = len(runs)-len(runs.From(next)), 0
+		}
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
+			if r.Archived && archived == archivedPerPass {
+				next = cmp.Or(next, r.After)
+				continue
+			} else if r.Archived {
+				archived++
+			}
 			if rp.scrubRun(ctx, r, pace); ctx.Err() != nil {
 				return
 			}
