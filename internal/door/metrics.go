@@ -15,6 +15,7 @@ func (d *Door) Metrics() metrics.Collector {
 	return func(m metrics.Sink) {
 		d.CollectInTouch(m)
 		m.Flag("door_slow", "1 if the door is much slower than its peers, and tells its clients to leave.", d.LeaveWithinMs() > 0)
+		m.Flag("door_takes_workers", "0 while renewals fill the cluster, so that the door has new workers wait.", d.upstream.TakesWorkers())
 		m.Gauge("door_connections", "Clients' connections.", float64(d.connections()))
 		m.Gauge("door_connections_limit", "The most connections that the door takes.", float64(d.maxConns))
 		const datagrams = "Renewals that came as datagrams, which clients send when their connections are late."
