@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -108,7 +110,11 @@ func (w *world) sendBacklog(s *shard) {
 	}
 	g, first := s.grants[len(s.grants)-1], w.rand.IntN(longestBacklog+1-s.backlog)
 	binary.LittleEndian.PutUint64(w.events[first], g.nextTag())
-	if g.lease.append(g.nextTag(), w.events[first:first+s.backlog]) {
+	events := w.events[first : first+s.backlog]
+	if w.config.Large > 0 && w.rand.Float64() < w.config.Large {
+		events = slices.Concat([][]byte{slices.Concat(events[0], make([]byte, datagram.MaxSize))}, events[1:])
+	}
+	if g.lease.append(g.nextTag(), events) {
 		g.pending.push(batch{dueAt: s.since, events: s.backlog})
 		s.backlog = 0
 	}

@@ -101,11 +101,11 @@ func TestKnownBugAFleetOf40000TakesOverTenSecondsToStart(t *testing.T) {
 }
 
 // failDoors has a gateway killed, and then another paused, under a large fleet with cores to spare.
-func failDoors(t *testing.T, withoutUDP float64, longest time.Duration) (m misses) {
+func failDoors(t *testing.T, withoutUDP, large float64, longest time.Duration) (m misses) {
 	t.Helper()
 	costs := DefaultCosts()
 	costs.Sync = time.Millisecond
-	r := run(t, Config{Seed: 1, Gateways: 4, Cores: 8, GatewayCores: 16, Scale: 16, Costs: costs, WithoutUDP: withoutUDP,
+	r := run(t, Config{Seed: 1, Gateways: 4, Cores: 8, GatewayCores: 16, Scale: 16, Costs: costs, WithoutUDP: withoutUDP, Large: large,
 		Steps:  []Step{{Seconds: 6, Workers: 40_000, Rate: 200_000}},
 		Faults: []Fault{{1, KillGateway, 0}, {3, PauseGateway, 7 * time.Second}}})
 	m.none(r, Suspensions, LostLeases, Elections)
@@ -116,10 +116,15 @@ func failDoors(t *testing.T, withoutUDP float64, longest time.Duration) (m misse
 
 func TestGatewaysThatFailDelayNoAppendOfACrowdLong(t *testing.T) {
 	t.Parallel()
-	failDoors(t, 0, 700*time.Millisecond).fail(t)
+	failDoors(t, 0, 0, 700*time.Millisecond).fail(t)
+}
+
+func TestGatewaysThatFailDelayNoLargeAppendOfACrowdLong(t *testing.T) {
+	t.Parallel()
+	failDoors(t, 0, 0.005, 700*time.Millisecond).fail(t)
 }
 
 func TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP(t *testing.T) {
 	t.Parallel()
-	failDoors(t, 1, 1500*time.Millisecond).expect(t, "an append waits for over 1.5 s when gateways fail")
+	failDoors(t, 1, 0, 1500*time.Millisecond).expect(t, "an append waits for over 1.5 s when gateways fail")
 }
