@@ -27,7 +27,10 @@ func (c *client) OpenPath(bool, int)      { c.openings++ }
 func (*client) ClosePath()                {}
 func (*client) Sweep()                    {}
 
-func newClient() *client {
+func newClient() *client { return startIn(0) }
+
+// startIn returns a client whose first renewal and whose path took so long.
+func startIn(d time.Duration) *client {
 	c := &client{wakeAt: Never}
 	c.Chooser = New(c, rand.New(rand.NewPCG(1, 2)))
 	c.Advance(clock.Instant(time.Hour))
@@ -35,7 +38,8 @@ func newClient() *client {
 	c.Connected()
 	c.Confirmed(lease)
 	c.AllowPaths()
-	c.pass(0)
+	c.pass(d)
+	c.Renewed(c.now.Add(-d))
 	c.PathOpened(true)
 	c.answerIn(time.Millisecond)
 	c.asked()
@@ -102,10 +106,10 @@ func TestASilentDoorIsLeftInTimeThoughTheAllowanceIsEmpty(t *testing.T) {
 }
 
 func TestPromptAnswersRestoreAQuickFailover(t *testing.T) {
-	c := newClient()
+	c := startIn(2 * time.Second)
 	c.answerIn(2 * time.Second)
 	for range 40 {
-		c.pass(80 * time.Millisecond)
+		c.pass(time.Second)
 		c.answerIn(time.Millisecond)
 	}
 	c.asked()

@@ -182,7 +182,7 @@ func (c *Chooser) PathOpened(own bool) {
 		debt = 0
 	}
 	c.PathIsIdle()
-	*p = path{open: true, own: own, rerouted: rerouted, usedAt: p.usedAt, debt: debt, trip: min(c.now.Sub(o.triedAt), c.delay.distance)}
+	*p = path{open: true, own: own, rerouted: rerouted, usedAt: p.usedAt, debt: debt, trip: c.now.Sub(o.triedAt)}
 	o.tries, o.proven, o.failed = 0, true, false
 	c.reviewPath()
 }

@@ -35,7 +35,7 @@ type path struct {
 	unanswered, debt uint8 // the first counts probes
 	putOff           bool  // the next check has been
 
-	trip    time.Duration // to the door alone
+	trip    time.Duration // of its opening
 	usedAt  clock.Instant
 	movedAt clock.Instant // when the service last answered, or the wait began
 	idleAt  clock.Instant // when the last wait ended
@@ -91,13 +91,16 @@ func (c *Chooser) firstProbePause() time.Duration {
 	return firstProbeAfter + far + min(2*queued, ProbeTimeout)
 }
 
+// pathTrip returns the distance to the door alone. Openings are slow while a fleet starts.
+func (c *Chooser) pathTrip() time.Duration { return min(c.path.trip, c.delay.distance) }
+
 // pathPatience returns how long the door may take to answer by itself.
 func (c *Chooser) pathPatience() time.Duration {
 	_, queued := c.pathDelay()
 	if c.isThrifty() {
-		return c.path.trip + queued
+		return c.pathTrip() + queued
 	}
-	return min(c.path.trip+queued, c.doorDelay())
+	return min(c.pathTrip()+queued, c.doorDelay())
 }
 
 // PathIsIdle says that nothing awaits an answer on the path.
@@ -211,7 +214,7 @@ func (c *Chooser) askConnection(h *horizon) {
 		return
 	}
 	prompt := w.trip < c.delay.distance+reprobeAfter || quicker*w.trip < c.now.Sub(p.silentSince)
-	switch doubtAt := p.silentSince.Add(p.trip + reprobeAfter*time.Duration(2-min(p.debt/failureDebt, 1))); {
+	switch doubtAt := p.silentSince.Add(c.pathTrip() + reprobeAfter*time.Duration(2-min(p.debt/failureDebt, 1))); {
 	case w.arrivedUpTo >= p.silentSince && prompt:
 		if h.reached(w.arrivedUpTo.Add(max(2*w.trip, reprobeAfter/2))) && h.reached(doubtAt) {
 			c.leavePath()

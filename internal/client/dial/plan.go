@@ -229,7 +229,7 @@ func (p *planner) reconnect(s State, now clock.Instant) Step {
 	}
 	jitter := p.jitter(s.Need)
 	wait := max(p.pursue(anyDoor, jitter, now), p.nextDial.Sub(now), s.DialIn, p.backoffLeft(min(jitter, p.jitter(NeedDoor)), now))
-	if s.Need == NeedDoorLater && p.spread > wire.MinSpread && len(p.dialing) > 0 { // a crowd that can wait runs no races
+	if s.Need == NeedDoorLater && len(p.dialing) > 0 { // a client that can wait runs no races
 		wait = max(wait, p.nextDial.Add(promptBackoff).Sub(now))
 	}
 	if wait > 0 {
