@@ -36,6 +36,10 @@ Each step was also measured by itself, with 240 workers and 3,000 events/s on fo
 We had guessed that renewals and polls, at two calls in 3 s, would cost 10 µs an event. A profile after the first step put 29% of the door in `net/http` and Connect, and 5% in growing
 their stacks: about 45 µs an event, or 850 µs a call. So they moved too. What is left over gRPC is the list of doors, every 15 to 30 s, and the standby's probe.
 
+With 80 workers on four gateways (`-faults`, one run), the longest wait was 317 ms when a gateway was killed, and 478 to 530 ms when one was paused or cut off.
+One pair of floods (`-flood 200`) showed 8 to 32% fewer events a second with frames, and one append at a time was over twice as slow. But reads and publishes, which have not changed, fell by about 35 to 40% in the same
+run, and the door's pacing had not landed. So that comparison is open.
+
 ## Where only HTTP/2 gets through
 
 | Option | For and against |
