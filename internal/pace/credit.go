@@ -12,8 +12,8 @@ import (
 // queue, be it on the sender's own link, the queue settles at the horizon. A queue behind the door shortens that.
 const (
 	horizon = 1500 * time.Millisecond
-	// A door's clients share firstCredits to begin with, within these bounds. The longer its answers take, up to slowAnswer, the less one gets.
-	firstCredits, leastFirst, mostFirst = 4 << 20, 2 << 10, 64 << 10
+	// A client begins with mostFirst, but a crowd shares firstCredits. The longer its answers take, up to slowAnswer, the less one gets.
+	firstCredits, leastFirst, mostFirst = 1 << 20, 1 << 10, 64 << 10
 	slowAnswer                          = horizon / 2
 	// Doubling would take a far sender seconds, so it earns farGain times as quickly. A near one must not, since a link may let a burst through and no more.
 	far, farGain = 40 * time.Millisecond, 5
@@ -39,7 +39,10 @@ type Use struct {
 
 // FirstCredit returns what each of a door's clients may have unanswered before its first answer.
 func FirstCredit(clients int) int {
-	return min(max(firstCredits/max(clients, 1), leastFirst), mostFirst)
+	if clients < Crowd {
+		return mostFirst
+	}
+	return max(firstCredits/clients, leastFirst)
 }
 
 // Grant returns the terms for appends of this cost, which reported the trip, and which the door has held for so long.
