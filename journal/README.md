@@ -94,7 +94,9 @@ The last column marks each entry whose design has been replaced since.
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |
 | [spare-passes](spare-passes.md) | Ending a revoked node's passes at once, with no stampede of handshakes | |
-| [asking-before-the-key](asking-before-the-key.md) | How long a new client waits to hear what is revoked | |
+| [asking-before-the-key](asking-before-the-key.md) | How a new client learns what is revoked, with one handshake | |
+| [asking-over-tls](replaced/asking-over-tls.md) | How long a new client waits to hear what is revoked | By [asking-before-the-key](asking-before-the-key.md) |
+| [handshake-share](handshake-share.md) | The share of a door that handshakes get, and what bounds the start of a fleet | |
 | [certificate-expiry](certificate-expiry.md) | When a certificate has expired, and the way out | |
 | [changing-members](changing-members.md) | Adding and removing servers, and operating with no leader | |
 | [late-commands](late-commands.md) | Late copies of administrative commands, and half-replayed state | |

@@ -30,7 +30,9 @@ holders, so that a client does not turn to its issuer if that is one of them. Th
 
 - The clients of a door that is dead or revoked must dial. A revoked door knows all that they know, so that cannot be avoided. For a dead one it could, with the signed voucher.
 - A door that has had a new certificate and has restarted since cannot read its earlier spares.
-- All paths are opened again at once, where they had 5 to 15 s.
+- All paths are opened again at once, where they had 5 to 15 s. With 3,000 workers and all nodes on two busy cores, revoking a certificate that no door had made an append wait for 2.3 s.
+  Revoking one of three gateways made some wait for 10 s, so that known issue stays.
+- A client of a crowd replaces a lost connection at leisure. At first it did so even with an outdated pass and no spare, and that trial lost leases. It now dials at once.
 - A client of 0.6.0 has no spare, and keeps its leases through a revocation only if it can connect.
 - If over about 90 gateways have been revoked, the answer does not fit in a datagram, and all clients dial.
 

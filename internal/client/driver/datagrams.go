@@ -10,9 +10,9 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	if pass == nil || d.cfg.DialDatagrams == nil {
 		return
 	}
-	if d.connection.datagrams == nil {
+	if d.doors.needsPass = false; d.connection.datagrams == nil {
 		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Reorder: d.cfg.Finder.AcrossZones,
-			Answered: d.onDatagram, Exchanged: d.onExchanged, Clock: d.cfg.Clock})
+			Answered: d.onDatagram, Exchanged: d.onExchanged, Stranded: d.onStranded, Clock: d.cfg.Clock})
 	}
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()
@@ -31,6 +31,12 @@ func (d *Driver) onExchanged(pass *pb.Pass) {
 	d.Lock()
 	defer d.Unlock()
 	d.takePass(pass)
+}
+
+func (d *Driver) onStranded() {
+	d.Lock()
+	defer d.Unlock()
+	d.doors.needsPass = d.connection.datagrams.Outdated()
 }
 
 // onDatagram leaves hooks to another goroutine, so that a slow one holds up no renewal.

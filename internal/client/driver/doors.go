@@ -45,6 +45,7 @@ type Doors struct {
 	addr            string     // of the latest active connection
 	need            dial.Need
 	replan          bool // the Finder may have a new step, though the need is the same
+	needsPass       bool // no datagram counts until a connection has brought one
 	onTrial         bool // the next Wake ends the standby's trial
 }
 
@@ -99,6 +100,8 @@ func (o *Doors) needed() dial.Need {
 		return dial.NeedStandbyLater
 	case works:
 		return dial.NeedStandby
+	case o.needsPass:
+		return dial.NeedDoor
 	case o.core.CanWait():
 		return dial.NeedDoorLater
 	case c.PathWorks(): // so the door's other clients can wait
@@ -119,7 +122,7 @@ func (o *Doors) plan() {
 	c := o.judge
 	state := dial.State{Active: o.active, Standby: o.standby, Need: o.need, Expiring: c.Expiring(),
 		ActiveSilent: c.Door() == chooser.Silent, StandbySilent: c.StandbyIsSilent(), MissesLeader: c.DoorMissesLeader()}
-	canWait := o.need <= dial.NeedDoorLater || c.PathWorks() && !o.core.NeedsConnection()
+	canWait := o.need <= dial.NeedDoorLater || c.PathWorks() && !o.core.NeedsConnection() && !o.needsPass
 	state.DialIn = c.DialIn(canWait && (o.active == nil || !asksToLeave(o.active.Welcome())))
 	if c.PathWorks() {
 		state.PathDoor = o.host.PathDoor()

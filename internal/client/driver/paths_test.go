@@ -17,6 +17,8 @@ type ports struct {
 	datagram.Issuer
 	slow    atomic.Value // the address whose answers are late
 	blocked atomic.Bool
+	barred  atomic.Bool     // so that a notice answers all but the opening of a new pass
+	ticket  datagram.Ticket // of the client's pass
 	sockets atomic.Int32
 }
 
@@ -25,6 +27,7 @@ func (c *cluster) startWithDatagrams() *ports {
 	p.Learn(datagram.NewSecret(), true)
 	coded, _ := p.Refresh(nil, 0, new(datagram.Permit), 0)
 	c.want(wire.ParseMessage(coded, given) == nil, "no pass")
+	p.ticket = datagram.Ticket(given.GetPass().GetTicket())
 	c.acquire()
 	c.client.Lock()
 	c.client.cfg.DialDatagrams = func(_ context.Context, addr string) (net.Conn, error) {
@@ -58,6 +61,8 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 				continue
 			}
 			path, reply, _ = o.Accept(datagram.NewKey(), 0)
+		} else if p.barred.Load() {
+			reply = datagram.Notice(p.ticket, nil, 0)
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
 			reply = datagram.BeginReply(nil)
 			calls, probes := request.Calls(nil)
@@ -147,6 +152,30 @@ func TestAPassFromAfterABarReplacesThePath(t *testing.T) {
 		c.until(func() bool { return c.client.paths.link != nil && c.client.paths.link != old })
 		c.append()
 	})
+}
+
+// The client has no spare that it could exchange, as when the door that gave it is dead.
+func TestACrowdWithNoConnectionDialsWhenItsPassIsOutdated(t *testing.T) {
+	for _, isIdle := range []bool{false, true} {
+		repeat(t, 3, 3, 1, func(c *cluster) {
+			c.spread = 20 * time.Second
+			p := c.startWithDatagrams()
+			c.set(killed, c.door())
+			c.append()
+			p.Learn(datagram.NewSecretOf(1), true)
+			if p.barred.Store(true); !isIdle {
+				took := c.append()
+				c.want(took < 3*time.Second, "the append took %v", took)
+			}
+			for range 300 {
+				time.Sleep(100 * time.Millisecond)
+				c.until(func() bool {
+					c.want(c.client.Core.Sessions()[0].Remaining() > 0, "the session is suspended")
+					return true
+				})
+			}
+		})
+	}
 }
 
 // All but the slowest stream outgrow their path while they wait.

@@ -145,7 +145,7 @@ func (s *Sender) setSpare(given *pb.Pass, door string) {
 }
 
 // Outdated reports whether a door has refused the client's pass, and no new one has come. A revoked node could forge replies
-// meanwhile, so none is taken. If this lasts, the client must get a pass over a connection.
+// meanwhile, so none is taken.
 func (s *Sender) Outdated() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -161,7 +161,9 @@ func forSender(packet []byte) bool {
 func (s *Sender) takeAboutPass(packet []byte) bool {
 	switch {
 	case len(packet) > ticketSize && packet[0] == firstOfNotice:
-		s.takeNotice(Ticket(packet[1:]), packet[1+ticketSize:])
+		if s.takeNotice(Ticket(packet[1:]), packet[1+ticketSize:]) && s.config.Stranded != nil {
+			s.config.Stranded()
+		}
 	case len(packet) > 0 && packet[0] == firstOfExchanged:
 		if given := s.openExchanged(packet); given != nil {
 			s.config.Exchanged(given)
@@ -172,13 +174,17 @@ func (s *Sender) takeAboutPass(packet []byte) bool {
 	return true
 }
 
-func (s *Sender) takeNotice(about Ticket, revoked []byte) {
+// takeNotice reports whether no exchange can be expected to bring a pass.
+func (s *Sender) takeNotice(about Ticket, revoked []byte) (stranded bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !slices.ContainsFunc([]*pass{s.pass, s.permitted}, func(p *pass) bool { return p != nil && p.ticket == about }) {
-		return
+		return false
 	}
-	s.outdated = true
+	now := s.config.Clock.Now()
+	if !s.outdated {
+		s.outdated, s.outdatedAt = true, now
+	}
 	for holder, n := binary.Uvarint(revoked); n > 0 && s.spare != nil; holder, n = binary.Uvarint(revoked) {
 		if revoked = revoked[n:]; holder == s.spare.holder {
 			s.spare = nil
@@ -187,6 +193,7 @@ func (s *Sender) takeNotice(about Ticket, revoked []byte) {
 	if s.spare != nil && s.ctx.Err() == nil {
 		s.sendTo(s.spare.door, s.spare.request())
 	}
+	return s.spare == nil || now.Sub(s.outdatedAt) >= mostSilence
 }
 
 func (s *Sender) openExchanged(packet []byte) *pb.Pass {

@@ -36,7 +36,9 @@ type Config struct {
 	Answered func(Renewal, *pb.Response)
 	// Exchanged takes a pass that has come for the spare, and must give it to SetPass.
 	Exchanged func(*pb.Pass)
-	Clock     clock.Clock
+	// Stranded, if set, is told that the pass is outdated, and that only a connection can bring another.
+	Stranded func()
+	Clock    clock.Clock
 }
 
 // Sender is a client's end. For renewals it has sockets and goroutines only while they are late. It is safe for concurrent use.
@@ -52,6 +54,7 @@ type Sender struct {
 	pass, previous *pass
 	spare          *spare // or nil
 	outdated       bool
+	outdatedAt     clock.Instant
 	order          []string // the doors, from the one that answered last; nil while there are no routes
 	routes         map[string]*route
 }

@@ -1,0 +1,34 @@
+# The handshakes' share of a door, and what bounds a fleet's start
+
+## The problem
+
+A door ran handshakes on half of its cores. A turn rested if the process's beats came late, and for longer if its server was behind with the log. That was three rules with seven constants, and each acted
+only once established workers had felt the crowd.
+
+## The rule
+
+Handshakes get a quarter of the cores, always. A turn's time is taken by the clock, so a process that is short of CPU gives them a quarter of what it gets. Up to 50 ms are saved up, so a few handshakes never rest.
+Bulletins are signed on as many cores again, and do not wait behind handshakes, or clients would take the door for silent.
+
+We tried no other share. With four gateways of eight cores it allows about 13,000 handshakes a second. An overloaded server gave them a sixteenth before, and now gives a quarter.
+**Accepting a connection is outside the share,** and in the simulation 40,000 workers that all ask three servers for bulletins in the same instant cause an election if all nodes have only three cores.
+
+## A start of 40,000
+
+These are runs of `cold-start` with TLS and without its faults, on a quiet machine of 32 cores, just after [bulletins](asking-before-the-key.md) came. Release 0.6.0 took 43 to 58 s in earlier runs.
+
+| | |
+| --- | --- |
+| All shards are held after | 10.0, 10.0, 10.0, 10.1, 10.1 and 12.1 s |
+| TCP connections for each worker | 3.0, of which two are for bulletins |
+| All workers are connected after | 6.5 to 7.5 s |
+| CPU until then | About 175 s, or 4.4 ms a worker. The gateways have 1.1 ms of that, and the servers 0.7 |
+
+Two things bound it now.
+
+1. **Connecting fills the machine.** The workers' own processes take over half of it, and a real fleet has its own machines.
+2. **The pool's first deal waits** for a pause of 1.4 s in the joins, or for 7 s, and then takes 3 s with a third to half of the cores idle. So connecting faster gains nothing until it ends within 5.6 s. Dealing
+   [took 1.6 to 1.9 s](dealing-by-load.md) in earlier runs, and we have not found what has slowed it.
+
+In the simulation, on eight cores of nodes, the same fleet takes 12.4 s, where it took 63 to 69. There all workers come in the same instant, the listen queues overflow, and bulletins take a third of the CPU. A cheaper
+way to accept a connection that only asks for one is the next thing to try.
