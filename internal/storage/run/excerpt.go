@@ -7,6 +7,7 @@ import (
 
 // A run's top may have hundreds of KB. A reader that knows which span pages it needs can do without it: it reads just their
 // references. The top's checksum cannot vouch for those, but each holds its page's checksum, and the page those of its blocks.
+// So no field of a reference may decide which blocks are read.
 
 // Outline says where a run's parts begin.
 type Outline struct {
@@ -22,7 +23,7 @@ func (r *Reader) Kinds() Kinds { return r.summary.Kinds }
 
 // OpenPages returns a reader of an object that has only some of its span pages, whose numbers ascend. Nothing else of the index is there.
 func OpenPages(info Info, o Outline, object io.ReaderAt, pages []uint32) (*Reader, error) {
-	r := &Reader{info: info, index: object, inObject: true, spans: make(pageRefs, len(pages)*pageRefSize)}
+	r := &Reader{info: info, index: object, inObject: true, excerpt: true, spans: make(pageRefs, len(pages)*pageRefSize)}
 	r.footer.Extent, r.footer.IndexOffset = info.Extent, o.IndexOffset
 	for i, end := 0, 1; i < len(pages); i, end = end, end+1 {
 		for end < len(pages) && pages[end] == pages[end-1]+1 {
@@ -46,12 +47,22 @@ func OpenPages(info Info, o Outline, object io.ReaderAt, pages []uint32) (*Reade
 
 // Place returns the number of the page that has the current span, and how many stretches after that page's first block its own begins.
 func (c *FileCursor) Place() (page uint32, stretch uint64) {
-	return uint32(c.nextPage - 1), uint64(c.group.offset>>stretchShift - c.r.spans.at(c.nextPage-1).block>>stretchShift)
+	return uint32(c.nextPage - 1), uint64(c.group.offset-c.r.spans.at(c.nextPage-1).block) >> stretchShift
 }
 
-// LookAt adds a Place to those that MayBeAbout admits, in place of LookUp. The page is counted among the reader's own.
+// stretch numbers that of the current block. An excerpt goes by its Place.
+func (c *FileCursor) stretch() int64 {
+	if c.r.excerpt {
+		return stretchAt(c.Place())
+	}
+	return c.group.offset >> stretchShift
+}
+
+func stretchAt(page uint32, stretch uint64) int64 { return int64(page)<<32 + int64(stretch) }
+
+// LookAt is LookUp for an excerpt. It adds a Place to those that MayBeAbout admits. The page is counted among the reader's own.
 func (c *FileCursor) LookAt(page int, stretch uint64) {
-	at := c.r.spans.at(page).block>>stretchShift + int64(stretch)
+	at := stretchAt(uint32(page), stretch)
 	if i, found := slices.BinarySearchFunc(c.stretches, at, func(a, b int64) int { return int(min(max(b-a, -1), 1)) }); !found {
 		c.stretches = slices.Insert(c.stretches, i, at)
 	}

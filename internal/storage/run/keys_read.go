@@ -74,7 +74,7 @@ func (c *FileCursor) LookUp(subject string, trims bool) {
 
 // MayBeAbout reports whether the current span may have events of the subject that was looked up.
 func (c *FileCursor) MayBeAbout() bool {
-	n, stretch := len(c.stretches), c.group.offset>>stretchShift
+	n, stretch := len(c.stretches), c.stretch()
 	for n > 0 && c.stretches[n-1] < stretch {
 		n--
 	}
@@ -89,7 +89,7 @@ func (c *FileCursor) BlocksAbout() int { return len(c.stretches) }
 func (c *FileCursor) NextAbout() bool {
 	for len(c.stretches) > 0 {
 		// Groups of trimmed spans have no size, so several pages may begin at the stretch's first byte.
-		if start := c.stretches[len(c.stretches)-1] << stretchShift; c.nextPage < c.r.spans.len() && c.r.spans.at(c.nextPage).block < start {
+		if start := c.stretches[len(c.stretches)-1] << stretchShift; !c.r.excerpt && c.nextPage < c.r.spans.len() && c.r.spans.at(c.nextPage).block < start {
 			c.jump(c.r.pageOfBlock(start - 1))
 		}
 		if !c.Next() {

@@ -25,6 +25,7 @@ type Reader struct {
 	summary      summary
 	top          int64 // where that begins
 	inObject     bool
+	excerpt      bool // it is from OpenPages
 }
 
 // readFooter returns where the footer begins.
