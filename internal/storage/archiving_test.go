@@ -127,7 +127,7 @@ func testArchiving(t *testing.T, bucket archive.Bucket) {
 		}
 		objects, err := bucket.List(t.Context())
 		must(t, err)
-		objects = slices.DeleteFunc(objects, isClaim)
+		objects = slices.DeleteFunc(objects, func(name string) bool { return isClaim(name) || strings.HasPrefix(name, "index-") }) // a slow store gives time for locators
 		for _, n := range nodes {
 			if got := n.countRuns(isArchived); got == 0 || got != len(objects) || got != len(r.runs) || n.countRuns(isDue) > 0 {
 				t.Fatalf("a node has %v, the ledger %v and the bucket %v", n.catalog.Runs(), r.runs, objects)

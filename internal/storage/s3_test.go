@@ -4,11 +4,15 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"io"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -47,4 +51,50 @@ func TestS3ListsMoreThanAPage(t *testing.T) {
 	if names, err := bucket.List(t.Context()); err != nil || len(names) != objects {
 		t.Errorf("listed %d of %d objects: %v", len(names), objects, err)
 	}
+}
+
+// Each round is cut off a little later than the last, with a power cut, until the work gets through.
+func TestUploadsAndExpiryInALargeBucketSurviveKills(t *testing.T) {
+	bucket, fs, r := s3Bucket(t), newMem(1), new(record)
+	for i := range 1100 { // so that listings go by ranges
+		must(t, bucket.Put(t.Context(), "0-"+strconv.Itoa(i), io.NewSectionReader(bytes.NewReader([]byte{1}), 0, 1)))
+	}
+	n := newNode(t, newHistory(1, 1), fs, Options{FanIn: 2, SegmentBytes: small.SegmentBytes, Bucket: bucket})
+	n.addWindows(16, 2000)
+	n.settle()
+	must(t, n.tryAttach())
+	objects := func() []string {
+		names, err := bucket.List(t.Context())
+		must(t, err)
+		return slices.DeleteFunc(names, func(name string) bool { return isClaim(name) || !strings.HasPrefix(name, "00") })
+	}
+	withKills := func(levels string) {
+		kills := 0
+		for wait := time.Millisecond; levelsOf(n.runs()) != levels || n.countRuns(isDue) > 0 || len(r.runs) != len(levels) || len(objects()) != len(levels); {
+			must(t, n.tryReclaim(true))
+			ctx, kill := context.WithTimeout(t.Context(), wait)
+			change, _ := n.node.Set(0).Archive(ctx, true)
+			if ctx.Err() == nil {
+				n.archived = slices.DeleteFunc(slices.Clone(r.runs), func(name string) bool { return slices.Contains(change.GetRemove(), name) })
+				for _, added := range change.GetAdd() {
+					n.archived, wait = append(n.archived, added.GetName()), time.Millisecond
+				}
+				r.runs = n.archived
+			} else {
+				n.shut()
+				fs.Crash()
+				n.open()
+				kills, wait = kills+1, wait*3/2
+			}
+			kill()
+			n.seal()
+			must(t, n.readAll())
+		}
+		t.Logf("the levels %s took %d kills", levels, kills)
+	}
+	withKills("11111111")
+	n.history.trim(0, 1+6*2*20) // all events of six objects
+	n.apply()
+	withKills("3211")
+	n.check()
 }
