@@ -67,7 +67,9 @@ func (d *Door) health() *wire.Probed {
 
 // pass takes in a request's appends, or answers it if it is a probe. It needs the path's lock.
 func (r *datagramReader) pass(p *path, a arrival) {
-	p.passed = max(p.passed, a.Number)
+	if p.passed = max(p.passed, a.Number); a.IsPiece() {
+		r.door.paths.joining.join(p, &a.Arrival)
+	}
 	if a.isProbe || len(a.Appends) > 0 && r.intake.Add(p, a.Appends, p.permit.Binding) != nil {
 		packet := r.replies.begin(r.door)
 		if a.health != nil {

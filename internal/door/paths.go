@@ -35,9 +35,10 @@ type path struct {
 	*pathOrigin
 
 	caller       pathCaller
-	latestSecret atomic.Uint64 // of the session of its latest call
-	secrets      []wire.Secret // of those whose notices it gets; guarded by sessions.mu
-	gone         bool          // likewise
+	latestSecret atomic.Uint64                   // of the session of its latest call
+	secrets      []wire.Secret                   // of those whose notices it gets; guarded by sessions.mu
+	gone         bool                            // likewise
+	pieces       atomic.Pointer[datagram.Pieces] // or nil
 }
 
 // pathOrigin never changes, and no append needs it.
@@ -50,6 +51,7 @@ type pathOrigin struct {
 
 // paths has one path for each ticket at most, so copies of an opening cannot fill it.
 type paths struct {
+	joining  joining
 	openings []chan opening // each ticket's go to one of these
 	appends  atomic.Uint64  // requests
 	inUse    atomic.Int32   // paths that were used just before expirePaths, or have been opened since

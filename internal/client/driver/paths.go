@@ -96,7 +96,9 @@ func (h pathHost) PathPacket(link *datagram.Link, packet []byte) {
 func (h pathHost) SendOnPath(item []byte, slot wire.WindowSlot) uint32 {
 	p := &h.paths
 	if p.staged == nil || !p.staged.Add(item, slot) {
-		p.begin().Add(item, slot)
+		for from := 0; from < len(item); {
+			from = p.begin().AddPiece(item, from, slot)
+		}
 	}
 	return p.link.Next()
 }

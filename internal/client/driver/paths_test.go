@@ -45,6 +45,7 @@ func (c *cluster) startWithDatagrams() *ports {
 func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 	defer p.sockets.Add(-1)
 	var path datagram.Path
+	var pieces *datagram.Pieces
 	var held wire.WindowSlots
 	for packet := make([]byte, datagram.MaxSize); ; {
 		n, err := conn.Read(packet)
@@ -64,6 +65,9 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 		} else if p.barred.Load() {
 			reply = datagram.Notice(p.ticket, nil, 0)
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
+			if request.IsPiece() {
+				pieces = pieces.Join(&request)
+			}
 			reply = datagram.BeginReply(nil)
 			calls, probes := request.Calls(nil)
 			if probes {

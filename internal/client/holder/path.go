@@ -15,7 +15,7 @@ import (
 // its connection, which makes large packets and has TCP's congestion control. See journal/append-datagrams.md.
 const (
 	// pathWindow bounds the bytes that are unanswered on the path. It is less than TCP sends before its first answer.
-	pathWindow = 8 << 10
+	pathWindow = datagram.MaxSpanning
 	// A client counts as busy for so long after it has outgrown the path.
 	busyFor = time.Second
 )
@@ -27,7 +27,7 @@ type Paths interface {
 	OpenPath(own bool, try int)
 	// ClosePaths closes the path, and takes back any request for one.
 	ClosePaths()
-	// SendOnPath is SendAppend, and returns the number of the packet that has the item.
+	// SendOnPath is SendAppend, and returns the number of the packet that has the item, or its last piece.
 	SendOnPath(item []byte, slot wire.WindowSlot) (packet uint32)
 	ProbePath() (packet uint32)
 	// CallOnPath is SendRequest, for a request that a path carries.
@@ -109,7 +109,7 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 	p, w := &c.path, &c.window
 	size, onPath := len(w.batches[l.unsent].item), l.inFlight > 0 && l.onPath
 	hasChoice := c.doors.ConnectionWorks()
-	if size <= datagram.MaxAppends && (onPath || l.inFlight == 0) && (c.now >= p.busyUntil || !hasChoice) && c.doors.UsePath() {
+	if size <= pathWindow && (onPath || l.inFlight == 0) && (c.now >= p.busyUntil || !hasChoice) && c.doors.UsePath() {
 		room := int(p.limit) - bits.OnesCount32(uint32(p.inFlight))
 		switch {
 		case f.pending > pathWindow && hasChoice: // a backlog goes in few packets, and is not begun here
@@ -124,7 +124,7 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 		p.busyUntil = c.now.Add(busyFor)
 	}
 	if !c.connected {
-		p.stranded = p.stranded || size > datagram.MaxAppends
+		p.stranded = p.stranded || size > pathWindow
 		return noWay
 	}
 	if p.stranded = false; onPath {

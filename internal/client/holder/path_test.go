@@ -179,7 +179,7 @@ func TestAPathThatIsBlockedLaterIsLeftWithinHalfASecond(t *testing.T) {
 func TestALargeAppendTakesItsLeaseToTheConnectionInOrder(t *testing.T) {
 	h, l := withPath(t)
 	h.send(l, 1)
-	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxAppends)}) == nil)
+	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxSpanning)}) == nil)
 	sent := append(h.copies(), h.send(l, 1)...)
 	h.want("all three on the connection", len(sent) == 3 && sent[0].Seq == 1 && sent[2].Seq == 3 && len(h.datagrams()) == 1, sent)
 	h.ack(wire.Stored, sent...)
@@ -206,7 +206,7 @@ func TestAppendsGoOnThroughAnotherDoorWithNoConnection(t *testing.T) {
 	h.tell(nil, h.datagrams()...)
 	h.wantOutcomes(Stored)
 	h.want("no hurry", h.core.CanWait())
-	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxAppends)}) == nil)
+	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxSpanning)}) == nil)
 	h.want("a hurry for the large one", !h.core.CanWait())
 	h.core.Connected()
 	h.pass(0)
@@ -226,7 +226,7 @@ func TestASilentDoorIsLeftAndOneThatStallsIsNot(t *testing.T) {
 
 func TestAnswersOnThePathDoNotHideAStalledConnection(t *testing.T) {
 	h, l := withPath(t)
-	h.want("an append", h.acquire("b").Append(0, nil, [][]byte{make([]byte, datagram.MaxAppends)}) == nil)
+	h.want("an append", h.acquire("b").Append(0, nil, [][]byte{make([]byte, datagram.MaxSpanning)}) == nil)
 	for range 50 {
 		h.send(l, 1)
 		h.tell(nil, h.datagrams()...)
@@ -257,7 +257,7 @@ func TestALeaseThatWaitsForRoomGetsItThoughNoReplyComes(t *testing.T) {
 	h.send(l, 1)
 	h.send(other, 1)
 	h.want("only the first", len(h.datagrams()) == 1)
-	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxAppends)}) == nil)
+	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxSpanning)}) == nil)
 	h.ack(wire.Stored, h.copies()...)
 	h.pass(0)
 	sent := append(h.copies(), h.datagrams()...)

@@ -129,7 +129,7 @@ func TestAPathKeepsASessionOnlyWhileNothingNeedsTheConnection(t *testing.T) {
 		case "a read":
 			h.core.Call(&pb.Request{}, 0, func(*pb.Response, error) {})
 		case "a large append":
-			h.want(waiting, h.acquire("b").Append(0, nil, [][]byte{make([]byte, 4000)}) == nil)
+			h.want(waiting, h.acquire("b").Append(0, nil, [][]byte{make([]byte, pathWindow)}) == nil)
 		}
 		stranded, began := false, h.boot
 		for end := h.boot.Add(longestStranding + 2*testLease); h.boot < end && l.Held(); h.pass(50 * time.Millisecond) {

@@ -104,7 +104,8 @@ func (p *Path) Spent() bool { return p.sent >= 64*rekeyAfter }
 type Appends struct {
 	slots   wire.WindowSlots
 	size    int
-	answers int // the bytes that the door needs for them
+	flags   uint16 // see pieces.go
+	answers int    // the bytes that the door needs for them
 	frames  []byte
 	packet  [MaxSize]byte
 }
@@ -128,8 +129,8 @@ func (p *Path) SealAppends(a *Appends) []byte {
 	packet[0] = firstOfAppends
 	le.PutUint32(packet[1:], p.handle)
 	le.PutUint32(packet[requestHead:], uint32(a.slots))
-	le.PutUint16(packet[requestHead+4:], uint16(a.size))
-	a.slots, a.size, a.answers, a.frames = 0, 0, 0, a.frames[:0]
+	le.PutUint16(packet[requestHead+4:], uint16(a.size)|a.flags)
+	a.slots, a.size, a.flags, a.answers, a.frames = 0, 0, 0, 0, a.frames[:0]
 	return p.seal(packet, requestHead)
 }
 
@@ -149,16 +150,21 @@ type Arrival struct {
 	Number  uint32
 	// Newest says that no later request has come, so its sender's address is where the client is now.
 	Newest bool
+	flags  uint16
 }
 
 // OpenAppends authenticates a request, and decrypts it in place.
 func (p *Path) OpenAppends(packet []byte) (Arrival, bool) {
 	plain, newest, ok := p.open(packet, firstOfAppends, requestHead, requestStart)
-	if !ok || int(le.Uint16(plain[4:])) > len(plain[6:]) {
+	if !ok {
 		return Arrival{}, false
 	}
-	end := 6 + int(le.Uint16(plain[4:]))
-	return Arrival{plain[6:end], plain[end:], wire.WindowSlots(le.Uint32(plain)), le.Uint32(packet[requestHead-4:]), newest}, true
+	flags := le.Uint16(plain[4:]) & (isContinued | continues)
+	end := 6 + int(le.Uint16(plain[4:])&^flags)
+	if end > len(plain) {
+		return Arrival{}, false
+	}
+	return Arrival{plain[6:end], plain[end:], wire.WindowSlots(le.Uint32(plain)), le.Uint32(packet[requestHead-4:]), newest, flags}, true
 }
 
 // BeginReply appends the start of a reply. AppendFrame and SealReply follow.

@@ -192,6 +192,7 @@ func (c *goClient) SendOnPath(item []byte, slot wire.WindowSlot) uint32 {
 	if c.request == nil || len(c.request.appends)+len(item) > datagram.MaxAppends {
 		c.beginRequest()
 	}
+	c.add(Packets, (len(item)-1)/datagram.MaxAppends) // the pieces of a larger one come or are lost together
 	c.request.appends, c.request.slots = append(c.request.appends, item...), c.request.slots|slot.Bit()
 	return c.request.number
 }

@@ -2,6 +2,7 @@ package stormsim
 
 import (
 	"bytes"
+	"time"
 	"net"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
@@ -145,6 +146,7 @@ func (d *door) takeOnPath(p *packet) {
 	if len(p.appends) == 0 {
 		return
 	}
+	d.charge(d.costs.DatagramIn * time.Duration((len(p.appends)-1)/datagram.MaxAppends))
 	d.takeAppends(d.pathIntake, to, p.appends)
 	for slot := range to.copies {
 		if p.slots&wire.WindowSlot(slot).Bit() != 0 {
