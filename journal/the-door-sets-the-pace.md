@@ -12,11 +12,11 @@ Package `pace` has both ends. Every answer carries a credit and a pause.
 
 | Part | Rule |
 | --- | --- |
-| Credit | A first credit, which is 4 MiB shared among the door's clients, and what the sender has had answered in the last 1.5 s. A queue behind the door shortens that time, so that the queue settles at 200 ms. A hot shard bears 600 |
+| Credit | A first credit, which is 64 KiB, or 1 MiB shared among a crowd, and what the sender has had answered in the last 1.5 s. A queue behind the door shortens that time, so that the queue settles at 200 ms. A hot shard bears 600 |
 | Pause, for the way to the door | Each append reports, in six bits of its tag, how long its client's last one spent between the two. The door takes the lower quartile of each 50 ms, and adds up whatever exceeds the shortest by 20 ms |
 | Pause, for what lies behind | Three times what the standing queue has over 200 ms |
 | A refusal | Its pause is twice as long as the refusals have lasted, up to 500 ms |
-| The client | It keeps to both. Its one rule of its own is to send nothing while an answer is overdue |
+| The client | It keeps to both. Its one rule of its own is to let small appends gather while an answer is overdue |
 | Any other client | The door holds its answer back for the pause |
 
 Only a door with 256 clients gives pauses, and a sender that has earned 256 KiB gets none.
@@ -64,7 +64,43 @@ hid all else: with them, three times capacity gave 74,000 events/s, against 35,0
 - **A far sender's credit grows five times as fast, and a queue looks like distance.** So credit grew fastest just when the door was full. It now does so only while the door sees no queue.
 - **Less credit in an overload made it worse.** With a horizon of 500 ms and pauses of 1 s, credit fell to its floor, packets shrank, and the pause grew further. The pause is now added to the horizon.
 - **We shortened the horizon by each answer's own delay.** With real processes, one hiccup of 260 ms halved every credit, and the hot shard lost its exemption. Its p99 in a surge was 2.2 and 5.9 s, against 0.7 before. Only a standing queue counts now.
-- Pauses of up to 2 s, a first credit of 1 or 8 KiB, and the median in place of the quartile changed little. The median would take a region's clients that have just moved for a queue.
+- **Gathering behind an overdue answer first held for every flight.** A hot shard then sent one at a time in an overload. In one pair of real surges its p99 was 799 ms, and 458 once 64 KiB in flight were exempt.
+- **The first credit seemed not to matter,** while probes and dials were stubbed out. With them, 1 KiB in place of 4 took three times capacity from 165,000 to 195,000 events/s to 185,000 to 214,000 over the first 18 s, in twelve seeds.
+- Pauses of up to 2 s, twice the pause for what lies behind, and the median in place of the quartile changed little. The median would take a region's clients that have just moved for a queue.
+
+## With the rebuilt client
+
+These are runs of the same simulation with nothing stubbed out, and four seeds.
+
+| Offered by 4,000 workers, in thousands a second | 250 | 500 | 1,000 |
+| --- | --- | --- | --- |
+| Confirmed from the 10th second to the 40th | 221 to 227 | 236 to 243 | 229 to 235 |
+
+So the least is 91 to 95% of the best, and **the target of 95% is missed.** At capacity more events come in batches of one, which cost more. Over spans of 3 s the rate also swings by a tenth, since each
+client sends once in about 2 s. The first seconds after a jump from nothing are worse, at 143,000 to 205,000: by their counts, probes, paths and handshakes then take about half of the core.
+
+Two runs, still with the larger first credit, offered 750,000 for ten minutes. Every minute confirmed 221,000 to 239,000, no lease was lost or suspended, and ten dead workers' shards moved within 13.0 and 12.1 s. One had a handover, for a write of 630 ms.
+Over twelve shorter runs the shards moved in 12.0 to 13.4 s, against 10.7 to 11.3 in the calm.
+
+## With real processes
+
+These are single runs with TLS on four cores of a busy machine, just before and after the first commit. The cells are the median and the p99 in ms.
+
+| Load | Before | After |
+| --- | --- | --- |
+| 2,000 workers, 20,000 events/s | 3.8, 13.5 | 5.6, 12.2 |
+| One shard at 100,000 events/s | 2.9, 7.5 | 2.4, 5.6 |
+| Events of 300 KB | 5.6, 23.4 | 6.2, 24.1 |
+| Three zones 80 ms apart, with three hot shards from the first second | 87, 217 | 86, 222 |
+
+A surge took 2,000 workers from 20,000 events/s to 300,000 for 7 s. The p99 was 1,143 and 1,307 ms with 0.6.0, and 660 with the pace alone, though one run before the last change for hot shards had 1,585. Waits were calm 3 or 4 s after its end, and with the pace after 1 or 2 s. Clients of 0.6.0
+against the new doors had 1,315 ms and were calm after 3 s, so holding back their answers does no harm. We could not show that it helps them, and have no figure for gRPC.
+
+## Appends that span datagrams
+
+An append of up to 8 KiB now goes in consecutive datagrams, which the door joins. With 2,000 workers and 10,000 events/s of about 1 KB, in two alternating pairs, an event cost the gateways
+63 and 66 µs before and 58 and 59 after, and the workers 57 and 64 before and 43 and 45 after. Only one of Harborline's events in ten thousand is that large, so there it only spares a dial. In the simulation's
+overloads it changed nothing beyond the noise. We did not widen the path's window: in the simulation's costs, thirteen datagrams cost a door more than one write on a connection.
 
 ## What it costs
 
