@@ -78,7 +78,7 @@ type Status struct {
 // Proposer is the half of the application that runs inside the consensus loop.
 type Proposer interface {
 	// Propose is called inside the consensus loop, only while leading and able to take proposals:
-	// after Wake, after apply progress and on each tick, but under a steady load only once in a round.
+	// after Wake, after apply progress and on each tick, but only when a round may begin.
 	// What it returns enters the log at once, in order, in this term. It must not block or call the Node. No entry may be empty.
 	// outran is the total by which this server's clock has run ahead of a majority's while it led. That time must not count.
 	Propose(term uint64, now clock.Instant, outran time.Duration) [][]byte
@@ -144,7 +144,7 @@ type Limits struct {
 	SegmentBytes int64
 	// ApplyBytes is how much log is applied in one step (default 4 MiB).
 	ApplyBytes uint64
-	// RoundGap is the least time between the leader's rounds under a steady load (default 850 µs).
+	// RoundGap is the longest that a round waits for the last one's commit (default 850 µs).
 	RoundGap time.Duration
 	// LoneFounderWait is how long a cluster's only founder listens for others before it first leads (default none).
 	LoneFounderWait time.Duration

@@ -177,7 +177,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 }
 
 // Wake says that the Proposer has a new entry. It is asked as soon as this server can begin a round.
-func (c *Core) Wake() { c.woken, c.rounds.arrived = true, true }
+func (c *Core) Wake() { c.woken = true }
 
 // Advance returns what the inputs so far call for.
 func (c *Core) Advance(now clock.Instant) Output {
@@ -188,6 +188,7 @@ func (c *Core) Advance(now clock.Instant) Output {
 	c.speed.read(now)
 	c.publishView()
 	c.propose(now)
+	c.rounds.tellIfDue(c, now)
 	c.writer.start(c)
 	c.reads.start(c)
 	c.applier.start(c)
@@ -288,9 +289,10 @@ func (c *Core) drain() {
 		if commit := (position{c.state.Commit, ledIn}); commit.index > committed && c.log.holds(commit) {
 			c.noteLead(commit)
 		}
-		quiet := c.state.Commit > committed && c.rounds.defersCommit(c)
 		for _, m := range rd.Messages {
-			if !quiet || m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 {
+			if c.state.Commit > committed && m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 {
+				c.rounds.keepNews(c, m)
+			} else {
 				c.route(m)
 			}
 		}

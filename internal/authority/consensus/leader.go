@@ -116,7 +116,7 @@ func (c *Core) progressOf(member uint64) (found tracker.Progress) {
 func (c *Core) canPropose() bool { return c.leading() && c.handover.to == 0 }
 
 func (c *Core) propose(now clock.Instant) {
-	if c.rounds.holds(c, now) || !c.woken || !c.canPropose() || c.state.Commit < c.history.servesFrom() || c.log.weightAfter(c.applier.applied) > maxBacklog {
+	if !c.woken || !c.canPropose() || c.state.Commit < c.history.servesFrom() || c.log.weightAfter(c.applier.applied) > maxBacklog || c.rounds.holds(c, now) {
 		return
 	}
 	c.woken = false

@@ -53,6 +53,7 @@ func (c *Core) committedInTerm() bool { return c.log.term(c.state.Commit) == c.s
 // serveRead needs no heartbeats if the leader and the asker are a majority. Both have been in this term since the read
 // began, so no later leader had been elected by then.
 func (c *Core) serveRead(m *Message) {
+	c.rounds.tell(c) // the asker will wait until it has applied the commit
 	switch pair := func(id uint64) bool { return id == c.id || id == m.From }; {
 	case !c.leading():
 	case c.committedInTerm() && m.LogTerm == c.state.Term && m.Nonce == 0 && majority(c.members.GetMembers(), pair):

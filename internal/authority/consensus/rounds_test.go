@@ -14,20 +14,41 @@ func spacedWorld(t *testing.T) (w *world, rounds, bareCommits *int) {
 		s.core.limits.RoundGap = testGap
 	}
 	w.run(100 * time.Millisecond)
-	follower := w.followers()[0]
+	follower, beaten := w.followers()[0], map[uint64]bool{}
 	w.route = func(_ *server, m *Message) *server {
 		if m.Kind == KindAppend && m.To == follower.id && len(m.Entries) > 0 {
 			*rounds++
-		} else if m.Kind == KindAppend && len(m.Entries) == 0 {
+		} else if m.Kind == KindAppend && len(m.Entries) == 0 && !beaten[m.To] {
 			*bareCommits++
+		} else if m.Kind == KindHeartbeat || m.Kind == KindAppend && len(m.Entries) == 0 {
+			beaten[m.To] = m.Kind == KindHeartbeat // Raft follows a heartbeat with one empty append while entries are on their way
 		}
 		return w.servers[m.To]
 	}
 	return w, rounds, bareCommits
 }
 
-func TestASteadyLoadSharesRoundsWhichCarryTheCommits(t *testing.T) {
+func TestASteadyLoadHasOneRoundForEachCommitWhichTheNextRoundCarries(t *testing.T) {
 	w, rounds, bareCommits := spacedWorld(t)
+	leader := w.leader().core
+	commits, commit := 0, leader.state.Commit
+	for range 500 {
+		if w.run(time.Millisecond); leader.state.Commit > commit {
+			commits, commit = commits+1, leader.state.Commit
+		}
+	}
+	if commits < 100 || commits > 250 || *rounds > commits+1 || *bareCommits != 0 {
+		t.Errorf("%d rounds and %d bare commits brought %d commits", *rounds, *bareCommits, commits)
+	}
+}
+
+func TestSlowCommitsHaveOneRoundInEachGap(t *testing.T) {
+	w, rounds, bareCommits := spacedWorld(t)
+	for _, s := range w.all() {
+		s.distance = 4 * testGap
+	}
+	w.run(40 * testGap)
+	*rounds, *bareCommits = 0, 0
 	before := w.committed
 	w.run(100 * testGap)
 	if *rounds != 100 || *bareCommits != 0 || w.committed < before+99 {
@@ -37,6 +58,9 @@ func TestASteadyLoadSharesRoundsWhichCarryTheCommits(t *testing.T) {
 
 func TestALoadThatStuttersStaysSpaced(t *testing.T) {
 	w, rounds, _ := spacedWorld(t)
+	for _, s := range w.all() {
+		s.syncTime = testGap
+	}
 	w.run(20 * testGap)
 	*rounds = 0
 	for range 50 {
@@ -51,11 +75,20 @@ func TestALoadThatStuttersStaysSpaced(t *testing.T) {
 	}
 }
 
-func TestFollowersHearOfTheLastCommitWhenTheLoadPauses(t *testing.T) {
+// pausedWorld has just committed the last entry of a steady load.
+func pausedWorld(t *testing.T) *world {
 	w, _, _ := spacedWorld(t)
-	w.until("a heartbeat has just gone", func() bool { c := w.leader().core; return c.election.beatAt == c.time.age })
+	leader := w.leader().core
+	w.until("a heartbeat has just gone", func() bool { return leader.election.beatAt == leader.time.age })
+	w.run(testGap)
 	w.load = 0
-	w.run(2*testGap + 2*time.Millisecond)
+	w.until("all is committed", func() bool { return leader.state.Commit == leader.log.last().index })
+	return w
+}
+
+func TestFollowersHearOfTheLastCommitWhenTheLoadPauses(t *testing.T) {
+	w := pausedWorld(t)
+	w.run(closeGaps * testGap)
 	for _, s := range w.all() {
 		if last := w.leader().core.log.last().index; s.applied != last {
 			t.Errorf("server %d has applied %d of %d entries", s.id, s.applied, last)
@@ -63,23 +96,49 @@ func TestFollowersHearOfTheLastCommitWhenTheLoadPauses(t *testing.T) {
 	}
 }
 
-func TestACallerWhoWaitsForEachAnswerIsSeldomHeld(t *testing.T) {
+func TestAFollowerThatReadsHearsOfTheLastCommitAtOnce(t *testing.T) {
+	w := pausedWorld(t)
+	s := w.followers()[0]
+	round := s.core.Read()
+	w.until("the read has its index", func() bool { return s.lastRead.Round == round })
+	if last := w.leader().core.log.last().index; s.core.state.Commit != last {
+		t.Errorf("the reader knows of %d commits of %d", s.core.state.Commit, last)
+	}
+}
+
+func TestACallerWhoWaitsForEachAnswerIsNeverHeld(t *testing.T) {
 	w, _, _ := spacedWorld(t)
 	w.load = 0
 	w.run(100 * time.Millisecond)
-	held, leader := 0, w.leader()
-	for range 1000 {
+	leader := w.leader()
+	for i := range 1000 {
 		last := leader.core.log.last().index
 		leader.wanted = 1
 		leader.core.Wake()
 		if leader.advance(); leader.core.log.last().index == last {
-			held++
-			leader.clock = leader.clock.Add(2 * testGap) // nothing more arrives
-			leader.advance()
+			t.Fatalf("entry %d was held", i)
 		}
 		w.until("the entry is applied", func() bool { return leader.applied > last })
 	}
-	if held == 0 || held > 6 {
-		t.Errorf("%d of 1,000 entries were held", held)
+}
+
+func TestAHeldRoundAsksForItsAlarm(t *testing.T) {
+	w, _, _ := spacedWorld(t)
+	w.load = 0
+	w.run(100 * time.Millisecond)
+	leader := w.leader()
+	offer := func(after time.Duration) (proposed bool, alarm time.Duration) {
+		last := leader.core.log.last().index
+		leader.wanted, leader.clock = 1, leader.clock.Add(after)
+		leader.core.Wake()
+		alarm = leader.core.Advance(leader.clock).AdvanceIn
+		return leader.core.log.last().index > last, alarm
+	}
+	offer(0)
+	if proposed, alarm := offer(time.Millisecond); proposed || alarm != testGap-time.Millisecond {
+		t.Errorf("within the gap, proposed is %v and the alarm is in %v", proposed, alarm)
+	}
+	if proposed, _ := offer(testGap - time.Millisecond); !proposed {
+		t.Error("the round was held past its gap")
 	}
 }
