@@ -97,8 +97,42 @@ func (p *path) release(slot wire.WindowSlot) {
 // pathOutlet takes the answers to appends that came on paths.
 type pathOutlet struct{ door *Door }
 
-// Deliver implements bundler.Outlet.
+// Deliver implements bundler.Outlet. Its caller reads the leader's results, and later ones would queue behind a large
+// bundle's answers. So it leaves those to other goroutines, in equal shares. See journal/one-rule-for-rounds.md.
 func (o pathOutlet) Deliver(answers []bundler.Answer) {
+	if len(answers) <= replyShare {
+		o.send(answers)
+		return
+	}
+	for shares := (len(answers) + replyShare - 1) / replyShare; shares > 0; shares-- {
+		share, n := answerShares.Get().(*answerShare), len(answers)/shares
+		share.fill(answers[:n])
+		answers = answers[n:]
+		go func() {
+			o.send(share.answers)
+			clear(share.answers)
+			answerShares.Put(share)
+		}()
+	}
+}
+
+// answerShare is a copy of some answers, which outlives Deliver.
+type answerShare struct {
+	answers []bundler.Answer
+	acks    []wire.Ack
+}
+
+var answerShares = sync.Pool{New: func() any { return new(answerShare) }}
+
+func (s *answerShare) fill(answers []bundler.Answer) {
+	s.answers, s.acks = append(s.answers[:0], answers...), s.acks[:0]
+	for i, a := range answers {
+		s.acks = append(s.acks, a.Acks...)
+		s.answers[i].Acks = s.acks[len(s.acks)-len(a.Acks):]
+	}
+}
+
+func (o pathOutlet) send(answers []bundler.Answer) {
 	var r replies
 	for i := range answers {
 		prefetch.Of(answers[i].To.(*path)).Fetch()
