@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sys/fault"
+	"github.com/driftproof/driftproof/internal/sys/threads"
 )
 
 // clusterFlags say which cluster a node belongs to.
@@ -137,12 +138,15 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	return a.runUntilStopped(s, node.Logger)
+	return a.runUntilStopped(s, threads.Server, node.Logger)
 }
 
-// runUntilStopped stops a node at a signal, or when it has failed.
-func (a *app) runUntilStopped(n server.Running, logger *slog.Logger) error {
+// runUntilStopped stops a node at a signal, or when it has failed. Until then its threads follow its load.
+func (a *app) runUntilStopped(n server.Running, plan threads.Plan, logger *slog.Logger) error {
 	announceStart(logger)
+	running, stopped := context.WithCancel(a.ctx)
+	defer stopped()
+	go threads.Follow(running, plan)
 	select {
 	case <-a.ctx.Done():
 		logger.Info("stopping")
@@ -166,13 +170,9 @@ Example:
     driftproof gateway --config /etc/driftproof/driftproof.toml`
 }
 
-// gatewayThreads is how many cores a gateway uses, unless GOMAXPROCS says otherwise. With more, Go
-// spends them on waking threads for single packets. With four, waits grew at 165,000 appends a second. See journal/replaced/connections.md.
-const gatewayThreads = 6
-
 func (c gatewayCmd) Run(a *app) error {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > gatewayThreads {
-		runtime.GOMAXPROCS(gatewayThreads)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > threads.Gateway.Most { // before anything sizes itself
+		runtime.GOMAXPROCS(threads.Gateway.Most)
 	}
 	node, err := c.node(a, 0)
 	if err != nil {
@@ -183,7 +183,7 @@ func (c gatewayCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	return a.runUntilStopped(g, node.Logger)
+	return a.runUntilStopped(g, threads.Gateway, node.Logger)
 }
 
 // driftFlag is a setting that a cluster is founded with.

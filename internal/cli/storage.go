@@ -1,6 +1,9 @@
 package cli
 
-import "github.com/driftproof/driftproof/internal/server"
+import (
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/sys/threads"
+)
 
 type storageCmd struct {
 	nodeFlags
@@ -39,5 +42,5 @@ func (c storageCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	return a.runUntilStopped(s, node.Logger)
+	return a.runUntilStopped(s, threads.Server, node.Logger)
 }
