@@ -46,6 +46,8 @@ type indexCache struct {
 	// all were the runs at the last look, and seen the archived ones with events. held has the sizes of those files that are not empty.
 	all, seen catalog.Runs
 	held      map[catalog.Run]int64
+	// inherited is where the runs end that the node had when it started.
+	inherited uint64
 	// fitted is the room for which nothing is left to do among the runs seen, or 0.
 	fitted int64
 }
@@ -84,6 +86,9 @@ func (c *indexCache) look() error {
 			held[r] = size
 		}
 	}
+	if c.held == nil && len(cached) > 0 {
+		c.inherited = cached[len(cached)-1].Through
+	}
 	c.all, c.seen, c.held, c.fitted = runs, cached, held, 0
 	return nil
 }
@@ -96,13 +101,17 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 	if err := c.look(); err != nil || c.fitted == share || !c.node.atVersion7() {
 		return err
 	}
-	room := share
+	// An archive of an earlier release takes days to get its locators. Until then lookups need the indexes, for which the disk has had room.
+	located, behind := c.locators.Backlog(c.seen)
+	room, waits := share, false
 	for _, r := range slices.Backward(c.seen) {
 		var err error
 		if room >= 0 {
 			room, err = c.keep(ctx, r, room)
 		}
-		if room < 0 && c.held[r] > 0 {
+		if room < 0 && c.held[r] > 0 && behind && located < r.Through && r.Through <= c.inherited {
+			waits = true
+		} else if room < 0 && c.held[r] > 0 {
 			if err = c.evictIndex(ctx, r); err == nil {
 				delete(c.held, r)
 			}
@@ -112,7 +121,7 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 			break
 		}
 	}
-	if failure = cmp.Or(failure, ctx.Err()); failure == nil {
+	if failure = cmp.Or(failure, ctx.Err()); failure == nil && !waits {
 		c.fitted = share
 	}
 	return failure

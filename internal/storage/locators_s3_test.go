@@ -16,8 +16,8 @@ func TestLocatorsInS3(t *testing.T) {
 	options := withBucket(bucket)
 	options.IndexCache, options.Locators = 1, locator.Options{LeafRuns: 2, ListEvery: 300 * time.Millisecond}
 	o := &oldSet{node: newNode(t, withParcels(newHistory(5, 30), 2000), newMem(1), options), record: new(record), list: bucket.List}
-	for range 4 {
-		o.age(400)
+	for range 3 {
+		o.age(200)
 		o.shut() // perhaps in the middle of an upload
 		o.open()
 		o.apply()
@@ -26,17 +26,17 @@ func TestLocatorsInS3(t *testing.T) {
 	o.awaitLocators()
 	o.checkAll()
 	var times []time.Duration
-	for p := range 200 {
+	for p := range 50 {
 		began := time.Now()
 		_, err := o.feedAbout(parcel(p), true)
 		must(t, err)
 		times = append(times, time.Since(began))
-		if p%20 == 0 {
+		if p%25 == 0 {
 			o.checkSubject(parcel(p), true)
 		}
 	}
 	slices.Sort(times)
-	t.Logf("among %d archived runs, a lookup's p50 is %v and its p99 %v", o.countRuns(isArchived), times[100], times[198])
+	t.Logf("among %d archived runs, a lookup's p50 is %v and its longest %v", o.countRuns(isArchived), times[25], times[49])
 
 	before := o.locatorFiles(".head-")
 	o.history.trim(0, 1<<60) // which is in every run

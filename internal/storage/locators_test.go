@@ -368,3 +368,25 @@ func TestAFeedOfNewStreamsReadsNoRunFromBeforeThem(t *testing.T) {
 		t.Errorf("%d events among %d archived runs took %d requests", len(got.events), o.countRuns(isArchived), reads)
 	}
 }
+
+func TestAnOldArchiveKeepsItsIndexesUntilItHasItsLocators(t *testing.T) {
+	t.Parallel()
+	bucket := &hookedBucket{Bucket: archive.Folder{FS: newMem(9)}}
+	bucket.beforePut.Store(new(refuseLocators))
+	options := withBucket(bucket)
+	options.Locators = locator.Options{LeafRuns: 2, ListEvery: 30 * time.Millisecond}
+	o := &oldSet{node: newNode(t, withParcels(newHistory(5, 30), 50), newMem(1), options), record: new(record), list: bucket.List}
+	o.history.grow(2000)
+	o.settle()
+	must(t, o.tryArchive(o.record, true))
+	o.shut()
+	o.options.IndexCache = 1
+	o.open()
+	o.apply()
+	must(t, o.tryArchive(o.record, true))
+	if time.Sleep(cacheEvery * 3 / 2); o.countRuns(o.isCached) != o.countRuns(isArchived) {
+		t.Fatalf("with no locator, %d of %d indexes are left", o.countRuns(o.isCached), o.countRuns(isArchived))
+	}
+	bucket.beforePut.Store(nil)
+	o.until("the indexes are evicted", func() bool { return o.countRuns(o.isCached) == 0 })
+}

@@ -37,6 +37,12 @@ func (k *Keeper) Through() (through uint64) {
 	return through
 }
 
+// Backlog returns the same, and whether more of some archived runs lie after it than one new locator takes.
+func (k *Keeper) Backlog(archived catalog.Runs) (through uint64, behind bool) {
+	through = k.Through()
+	return through, len(archived.From(through)) > widestLeaf*k.cfg.LeafRuns
+}
+
 // Subject returns, in order, the runs above a log index in which a feed of a subject must look, up to so many. No other run
 // concerns it through the index reach, nor is any missing. With trims, runs with trimmed events are among them, as those with lost ones always are.
 func (k *Keeper) Subject(ctx context.Context, runs catalog.Runs, subject string, trims bool, after, through uint64, most int) (_ []Candidate, reach uint64, _ error) {
@@ -122,8 +128,9 @@ func (v *view) located(answers []answer, in stretch, most int) (found []Candidat
 		if in.first < in.end {
 			entries = entries[sort.Search(len(entries), func(i int) bool { return a.runs[entries[i].run].Through > v.runs[in.first].After }):]
 		}
-		for n := 0; len(entries) > 0 && taken < most; entries = entries[n:] {
-			for n = 1; n < len(entries) && entries[n].run == entries[0].run; {
+		for len(entries) > 0 && taken < most {
+			n := 1
+			for n < len(entries) && entries[n].run == entries[0].run {
 				n++
 			}
 			if at := int(a.at[entries[0].run]); at >= in.end {
@@ -131,6 +138,7 @@ func (v *view) located(answers []answer, in stretch, most int) (found []Candidat
 			} else if at >= in.first {
 				found, taken = append(found, Candidate{at, &a.runs[entries[0].run], entries[:n]}), taken+1
 			}
+			entries = entries[n:]
 		}
 	}
 	slices.SortFunc(found, byPosition)

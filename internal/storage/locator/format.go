@@ -210,8 +210,8 @@ func (l *Locator) bucketSum(t table, slot uint64, bucket []byte) uint32 {
 	return crc32.Update(uint32(wire.Mix(wire.Mix(1, uint64(l.ID)), slot<<1|uint64(t)))|1, castagnoli, bucket)
 }
 
-func (l *Locator) appendTo(b []byte) []byte {
-	b = varint.Append(append(append(b, magic...), version), uint64(l.ID), l.generation)
+func (l *Locator) head() []byte {
+	b := varint.Append(append([]byte(magic), version), uint64(l.ID), l.generation)
 	for _, s := range l.shapes {
 		b = varint.Append(b, s.slots, s.slotBytes, s.bytes)
 	}

@@ -379,15 +379,15 @@ func TestNoWrongByteOfALocatorHidesARun(t *testing.T) {
 func FuzzHead(f *testing.F) {
 	w := newWorld(f)
 	w.grow(2, 0)
-	head := w.build(w.runs, Output{ID: 1}).appendTo(nil)
+	head := w.build(w.runs, Output{ID: 1}).head()
 	f.Add(head[:len(head)-4], w.locators[ID(1).partName(0)])
 	f.Fuzz(func(t *testing.T, head, part []byte) {
 		l, err := parseHead(1, le.AppendUint32(slices.Clone(head), crc32.Checksum(head, castagnoli)))
 		if err != nil {
 			return
 		}
-		coded := l.appendTo(nil)
-		if again, err := parseHead(1, coded); err != nil || !bytes.Equal(again.appendTo(nil), coded) {
+		coded := l.head()
+		if again, err := parseHead(1, coded); err != nil || !bytes.Equal(again.head(), coded) {
 			t.Fatalf("%+v is read back as %+v, %v", l, again, err)
 		}
 		newView([]*Locator{l}, w.runs)

@@ -143,7 +143,7 @@ func merge(ctx context.Context, runs []Run, sources []*source, out Output) (*Loc
 			return nil, errors.New("the entries of a locator came out of order")
 		}
 	}
-	head := l.appendTo(nil)
+	head := l.head()
 	l.size = len(head)
 	return l, out.Put(l.headName(), sectionOf(head))
 }
