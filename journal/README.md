@@ -122,7 +122,10 @@ The last column marks each entry whose design has been replaced since.
 | [merging-once](merging-once.md) | What sorting, checking and merging must cost: a quick codec, checks by sum, and one merge for a long history | |
 | [steady-state](steady-state.md) | Letting runs expire whole, a read-back that rests, real processes, and the peers with a connection for each worker | |
 | [pacing-background-work](pacing-background-work.md) | How sorts, copies and merges give way to appends, on the cores and on the disk | |
-| [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | |
+| [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | In part, by [locators](locators.md): archived runs |
+| [locators](locators.md) | Finding a stream or a subject in a year of archive, in four rounds of requests | |
+| [fetching-ahead](fetching-ahead.md) | Reading archived runs side by side, and ending a page by time | |
+| [index-cache](index-cache.md) | Keeping only the newest archived runs' indexes on a node | |
 | [long-steps](long-steps.md) | Draining a set, revoking a key and scraping the metrics without holding up the appends | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |

@@ -40,7 +40,7 @@ The other options were worked out on paper only.
 So a run costs about 12 µs. With the lab's payloads, 16 million events and a connection between, it was 1.6 and 4.6 ms. From a cold disk, add two reads for each run and two for each event: about 40 ms for 200 million at 100 µs a read, which we did not measure.
 
 A year of 5 billion parcels is 125 billion events. That is about 1,000 runs on the nodes' disks, or 6,800 with an archive, and 390 GB of index on each node. Past the 768 runs that stay open, a feed reads only the end of each run, with four small reads.
-On paper a lookup then takes 0.15 s from memory and 3 s from a cold disk, and 0.5 s more for 25 requests to a bucket. The reads are not made side by side yet.
+On paper a lookup then takes 0.15 s from memory and 3 s from a cold disk. Archived runs are now found through [locators](locators.md).
 
 `BenchmarkHistory -subjects` gives each event a subject of 12 bytes, which is 5% of it. One run each, side by side:
 

@@ -1132,7 +1132,8 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 **A fixed time did not fit**
 
 - [A bucket that listed late took no runs](bucket-that-lists-late-takes-no-runs.md)
-- [A page that takes long to fetch from a bucket never comes](page-that-takes-long-to-fetch-never-comes.md)
+- [A page that took long to fetch from a bucket never came](page-that-takes-long-to-fetch-never-comes.md)
+- [An archive that was put back stayed degraded if no node had a lost object's index](put-back-archive-needs-an-index.md)
 - [An upload through a proxy on a slow link never ended](upload-behind-a-buffering-proxy-never-ends.md)
 
 **A clock was trusted**

@@ -1,6 +1,4 @@
-# A page that takes long to fetch from a bucket never comes
-
-**This is open.**
+# A page that took long to fetch from a bucket never came
 
 ## Found by
 
@@ -15,14 +13,15 @@ At 3.5 s, a read of 100 events took 27 s with the client of 0.5.0 and 40 s with 
 
 A page takes many requests to the bucket, one after another, and the door says nothing meanwhile. The Go client takes such a door for stuck, and asks another, which begins the page anew.
 
-## What was weighed
+## Fix
 
-No fix was tried. A server could end a page after some seconds with what it has, or a door could say that a read is making progress. The first changes every read from the archive, and the second how clients leave a stuck door.
+A read [fetches its runs side by side](../fetching-ahead.md), with one request for a stream's adjacent blocks, and ends its page by time. A door could instead
+have said that a read is making progress, but the reader would still have waited for a whole page.
 
 ## Cost
 
-None, since nothing was changed.
+A reader that stops early has had up to two batches of runs fetched in vain.
 
 ## Test
 
-The trial `leads/page-that-takes-long-to-fetch-never-comes`.
+`TestAReadFetchesItsRunsSideBySideAndEndsItsPageInTime` and `TestAFeedOfASlowArchiveEndsItsPagesInTime`.
