@@ -15,7 +15,7 @@ We tried no other share. With four gateways of eight cores it allows about 13,00
 
 ## A start of 40,000
 
-These are runs of `cold-start` with TLS and without its faults, on a quiet machine of 32 cores, just after [bulletins](asking-before-the-key.md) came. Release 0.6.0 took 43 to 58 s in earlier runs.
+These are runs of `cold-start` with TLS and without its faults, on a quiet machine of 32 cores, just after [bulletins](asking-before-the-key.md) came.
 
 | | |
 | --- | --- |
@@ -23,6 +23,9 @@ These are runs of `cold-start` with TLS and without its faults, on a quiet machi
 | TCP connections for each worker | 3.0, of which two are for bulletins |
 | All workers are connected after | 6.5 to 7.5 s |
 | CPU until then | About 175 s, or 4.4 ms a worker. The gateways have 1.1 ms of that, and the servers 0.7 |
+
+Later, with the rebuilt client and in turn with release 0.6.0, it took 9.95, 10.0 and 10.2 s against 44.0, 45.9 and 46.7. One run of the whole scenario took 10.1 s, and so missed that bound. It kept the others,
+with takeovers within 13.0 s and no healthy lease lost.
 
 Two things bound it now.
 
