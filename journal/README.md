@@ -195,7 +195,7 @@ The last column marks each entry whose design has been replaced since.
 | **Overload** | | |
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
-| [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | |
+| [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | In part, by [one-allowance](one-allowance.md) |
 | [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | In part, by [one-credit](one-credit.md) |
 | [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | The window, by [the-door-sets-the-pace](the-door-sets-the-pace.md) |
 | [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | By [the-door-sets-the-pace](the-door-sets-the-pace.md) |
@@ -217,7 +217,7 @@ The last column marks each entry whose design has been replaced since.
 | [connections](replaced/connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [append-datagrams](append-datagrams.md) | Small appends as sealed datagrams, and how their loss is found | |
 | [ten-milliseconds](ten-milliseconds.md) | What holds the p99 of the whole fleet on one machine | |
-| [bad-paths](bad-paths.md) | Reordered, lost and blocked datagrams, and telling a bad path from a full door | |
+| [bad-paths](bad-paths.md) | Reordered, lost and blocked datagrams, and telling a bad path from a full door | In part, by [one-allowance](one-allowance.md) |
 | [datagrams-between-machines](datagrams-between-machines.md) | Datagrams with real processes on a real network | |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [cold-connections](cold-connections.md) | Cache misses on the TLS path, and what Python and TypeScript workers cost | |
@@ -250,6 +250,7 @@ The last column marks each entry whose design has been replaced since.
 | [simulation](replaced/simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
 | [storm-simulation](storm-simulation.md) | Thousands of clients in one seeded loop that charges for CPU, and the three loops of an overload | |
+| [one-allowance](one-allowance.md) | Renewals and notices by datagram, and one allowance for every probe, copy and dial | |
 | [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
 | [checking-a-release](checking-a-release.md) | What a real upgrade, the earlier bugs and new seeds found in release 0.5.0 | |
 | [copying-and-cancelling](copying-and-cancelling.md) | Why a node dropped events that it held, how nodes share a survey, and when a replacement ends | |

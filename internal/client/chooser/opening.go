@@ -27,7 +27,7 @@ type opening struct {
 	tries          int
 	own            bool          // the latest try was at the connection's door
 	paid           bool          // the allowance had enough for the first, which covers quickTries more
-	heardAt        clock.Instant // of the latest datagram from any door
+	heardAt        clock.Instant // of the latest datagram from any door, or of the first try
 	triedAt        clock.Instant
 
 	backoff      time.Duration
@@ -124,6 +124,9 @@ func (c *Chooser) checkOpening() {
 		} else if !searches && !p.open && o.tries > quickTries {
 			o.proven = false
 		}
+		if o.tries == 0 {
+			o.heardAt = c.now
+		}
 		c.host.OpenPath(own, o.tries)
 		o.tries, o.triedAt, due = o.tries+1, c.now, c.now.Add(gap)
 	}
@@ -169,12 +172,15 @@ func (c *Chooser) PathOpened(own bool) {
 	if p.stuck { // all doors may be as slow, so the next gets longer
 		c.delay.atLeast(max(2*c.delay.is, stuckAfter/4), c.now)
 	}
-	if rerouted { // the connection is kept only if it shows that its door is well, but it may be as slow as this one
-		c.delay.atLeast(min(c.now.Sub(o.triedAt), 2*ProbeTimeout), c.now) // this one datagram may have been held up
+	if rerouted && !own { // the connection's door may be only as slow as this one, though this one datagram may have been held up
+		c.delay.atLeast(min(c.now.Sub(o.triedAt), 2*ProbeTimeout), c.now)
 		c.earn(o.triedAt)
-		c.backOff()
-		c.probe()
-		c.watchBy(c.now)
+	}
+	if rerouted { // the connection is used again only once it shows that its door is well
+		if c.backOff(); o.paid {
+			c.probe()
+			c.watchBy(c.now)
+		}
 	}
 	// The trouble may be the client's own network, so after a failed path only answers pay the debt.
 	debt := min(p.debt, mostDebt)
@@ -199,9 +205,9 @@ func (c *Chooser) DatagramsFailed() bool { return c.opening.failed }
 // PathsSuffice reports whether the client has a sound path, or is likely to have one soon.
 func (c *Chooser) PathsSuffice() bool {
 	p, o := &c.path, &c.opening
-	found := o.tries <= quickTries || c.now.Sub(o.heardAt) < c.Stretch(stuckAfter) && (c.inCrowd || p.open && !p.silent && !p.ended)
-	if o.tries > 2*quickTries && c.IsExpiring() && c.delay.is < trickle { // datagrams may reach only doors that are of no use
-		found = false
+	found := o.tries <= quickTries || c.inCrowd && c.now.Sub(o.heardAt) < c.Stretch(stuckAfter)
+	if p.open && !p.silent && !p.ended { // datagrams may still reach only doors that are of no use
+		found = o.tries <= 2*quickTries || !c.IsExpiring() || c.delay.is >= trickle
 	}
 	return o.proven && found && c.Expiring() == 0 && (p.debt <= mostDebt || p.silent)
 }

@@ -145,7 +145,8 @@ func (c *Chooser) PathProbed(answer wire.Probed, latest bool) {
 	if answer.Receiving { // the leader's answers wait for a large entry
 		p.movedAt, p.probeAt = c.now, c.now.Add(trickle)
 	}
-	if p.asks = !isSound(answer); p.asks {
+	// Every door of an overloaded cluster misses beats of its leader.
+	if p.asks = !isSound(answer) && (c.allowance.prompt || !c.inCrowd || c.now.Sub(p.movedAt) > c.Stretch(trickle)); p.asks {
 		c.reviewPath()
 	}
 }
@@ -210,7 +211,7 @@ func (c *Chooser) probePath() {
 // on the connection too, and a bad path only its own. The path gets as long again as that probe took, since a pause may just have ended.
 func (c *Chooser) askConnection(h *horizon) {
 	p, w := &c.path, &c.watch
-	if p.unanswered == 0 || !c.connected || c.Door() == Silent || c.isThrifty() && !p.silent {
+	if p.unanswered == 0 || !c.connected || c.Door() == Silent || c.isThrifty() && (!p.silent || !c.allowance.prompt && !c.IsExpiring()) {
 		return
 	}
 	prompt := w.trip < c.delay.distance+reprobeAfter || quicker*w.trip < c.now.Sub(p.silentSince)

@@ -104,7 +104,7 @@ func (o *Doors) needed() dial.Need {
 		return dial.NeedDoor
 	case o.core.CanWait():
 		return dial.NeedDoorLater
-	case c.PathWorks(): // so the door's other clients can wait
+	case c.PathWorks(), c.PathsSuffice() && o.core.NeedsConnection(): // so the door's other clients can wait
 		return dial.NeedDoorNow
 	}
 	return dial.NeedDoor

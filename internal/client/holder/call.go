@@ -20,8 +20,8 @@ const (
 
 	firstRetry   = 10 * time.Millisecond
 	longestRetry = 400 * time.Millisecond
-	// A call that is postponed for longer asks again meanwhile, since an operator can shorten the wait.
-	longestPostponement = 3 * time.Second
+	// A call that is postponed for over wire.LongestPostponement asks again meanwhile, since an operator can shorten the wait.
+	askMeanwhileEvery = 3 * time.Second
 
 	// With this many copies of sessions' requests unanswered, none is sent again on a timeout. An outage
 	// thus cannot fill the door's allowance of 32,768.
@@ -215,7 +215,11 @@ func (c *Core) endPush(call *Call) {
 func (c *Core) postpone(call *Call, why *pb.Error) {
 	call.lastRefusal, call.pathCopies = why, 0
 	c.markOverdue(call, false)
-	c.resendIn(call, min(time.Duration(why.RetryAfterMs)*time.Millisecond, longestPostponement)+longestRetry)
+	wait := time.Duration(why.RetryAfterMs) * time.Millisecond
+	if wait > wire.LongestPostponement {
+		wait = askMeanwhileEvery
+	}
+	c.resendIn(call, wait+longestRetry)
 	if tell := call.postponed; tell != nil {
 		call.postponed = nil
 		tell(why)

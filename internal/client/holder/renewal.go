@@ -44,11 +44,18 @@ func (s *Session) renew() {
 	if s.phase != open && s.phase != flushing {
 		return
 	}
-	paid, by := c.doors.CanResend(), s.bestWay()
+	paid, by := c.doors.CanResend() || c.isBehindOwnTraffic(), s.bestWay()
+	copies := by == noWay || late > 1 || late > 0 && (paid || !c.hasWorkingWay())
 	if late > 0 {
 		c.doors.Resent()
 	}
-	if request := s.renewBy(by); request != nil && (by == noWay || late > 1 || late > 0 && (paid || !c.hasWorkingWay() || c.isBehindOwnTraffic())) {
+	// A crowd that cannot pay sends each try only once.
+	if late > 0 && !paid && c.doors.InCrowd() && c.doors.DatagramsPass() && s.mayCopy() {
+		if copies = late%2 == 1 || !c.hasWorkingWay(); copies {
+			by = noWay
+		}
+	}
+	if request := s.renewBy(by); request != nil && copies {
 		s.sendCopy(request)
 	}
 }
@@ -130,7 +137,11 @@ func (s *Session) nextRenewal(r renewal, hold time.Duration, u *pb.SessionUpdate
 		gap = max(min(asked, hold/2-c.doors.Distance()/2), s.duration/6)
 	}
 	gap = min(gap, hold/2, longestRenewalGap)
-	next := c.onGrid(r.sentAt.Add(c.jitter(gap)), min(s.duration, 3*longestRenewalGap)/renewalSlots)
+	wait := c.jitter(gap)
+	if c.doors.InCrowd() { // it is spread out already, and every renewal counts
+		wait = gap - (gap-wait)/4
+	}
+	next := c.onGrid(r.sentAt.Add(wait), min(s.duration, 3*longestRenewalGap)/renewalSlots)
 	if p := &c.path; p.rider == nil || p.rider == s || p.rideFrom < c.now {
 		p.rider, p.rideFrom = s, next.Add(-gap/rideShare)
 	}

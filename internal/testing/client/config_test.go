@@ -84,7 +84,7 @@ func TestAWaitSaysThatTheCertificateFailsItsCheck(t *testing.T) {
 	must(l.Append(nil, event(1)))(t)
 
 	reconnectWith(wrong)
-	check(t, l.Send(ctx, nil, event(2)))
+	check(t, l.Send(ctx, nil, make([]byte, 1<<20))) // no path carries it
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
 	eventually(t, "Flush names the cause", func() bool {

@@ -26,7 +26,7 @@ func stopIfAny(counters ...Counter) func(*Report) bool {
 	}
 }
 
-func TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath(t *testing.T) {
+func TestOneCoreCarries32000WorkersThroughAGatewaysDeath(t *testing.T) {
 	t.Parallel()
 	config := storm(t, "gateway-dies", 32_000, 5333, 8)
 	config.StopIf = stopIfAny(Suspensions, LostLeases)
@@ -35,7 +35,7 @@ func TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath(t *testing.
 	m.none(r, Suspensions, LostLeases, Elections)
 	all := r.All()
 	m.unless(all.Rate(Confirmed) >= 0.95*all.Rate(Offered), "%.0f of %.0f events a second are confirmed", all.Rate(Confirmed), all.Rate(Offered))
-	m.expect(t, "one core of nodes collapses under 32,000 workers")
+	m.fail(t)
 }
 
 func TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted(t *testing.T) {
