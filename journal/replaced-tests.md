@@ -566,6 +566,7 @@ Nobody but its author has checked this change yet.
 | `TestAClientThatIsTurnedBackPausesAllItsLeasesEverLonger` | `TestAClientThatIsTurnedBackPausesAllItsLeases`, and `TestAClientThatIsTurnedBackTriesEverMoreSeldom`, with the same bounds |
 | `TestPushBackResendsInOrderWithASmallerWindow`, the tests of stopped sets and of credit in `holder` | They send the frames that a door now sends. One batch goes after a refusal, in place of half |
 | `TestAnAppendThatWasOvertakenIsSentAgain`, `TestABacklogIsNotBegunOnThePath`, the simulation's `TestBatchesInFlightAreSettledExactly` | The same checks. Their appends are closer together or farther apart, since those behind an overdue answer now gather |
+| The tests in `holder` of an append that is too large for a path | It now has 8 KiB, since smaller ones span datagrams |
 | `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | Credit is now small at first, and comes back with use |
 
 ## Bulletins and the handshakes' share
