@@ -1281,6 +1281,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 - [A key that was put into the wrong setting was printed](a-key-in-the-wrong-setting-is-printed.md)
 - [A client sent its key to a node whose certificate was revoked](client-trusts-a-revoked-certificate.md)
+- [A Go worker with no connection sent its key to a revoked gateway](worker-with-no-connection-sends-its-key-to-a-revoked-gateway.md)
 - [A client with a key wrote to a cluster that had none](client-with-a-key-writes-to-a-cluster-with-none.md)
 - [A client with one address and no expected id takes any cluster that answers there](client-with-no-id-takes-any-cluster.md)
 - [A client with no key wrote to whichever cluster had its address](remote-client-with-no-key-writes-to-another-cluster.md)

@@ -12,7 +12,7 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	}
 	if d.doors.needsPass = false; d.connection.datagrams == nil {
 		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Reorder: d.cfg.Finder.AcrossZones,
-			Answered: d.onDatagram, Exchanged: d.onExchanged, Stranded: d.onStranded, Clock: d.cfg.Clock})
+			Answered: d.onDatagram, Exchanged: d.onExchanged, Noticed: d.onNotice, Clock: d.cfg.Clock})
 	}
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()
@@ -21,6 +21,7 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	if d.connection.datagrams.SetSpare(pass, d.Door()); d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)
 		if len(pass.GetPermit()) > 0 {
+			d.cfg.Finder.ClearSuspects() // such a pass comes after the true list
 			d.Core.UsePaths(pathHost{d})
 		}
 	}
@@ -33,10 +34,13 @@ func (d *Driver) onExchanged(pass *pb.Pass) {
 	d.takePass(pass)
 }
 
-func (d *Driver) onStranded() {
+func (d *Driver) onNotice(revoked []uint64, stranded bool) {
 	d.Lock()
 	defer d.Unlock()
-	d.doors.needsPass = d.connection.datagrams.Outdated()
+	if d.connection.datagrams.Outdated() {
+		d.cfg.Finder.Suspect(revoked)
+		d.doors.needsPass = d.doors.needsPass || stranded
+	}
 }
 
 // onDatagram leaves hooks to another goroutine, so that a slow one holds up no renewal.

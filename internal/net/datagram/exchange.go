@@ -15,7 +15,8 @@ import (
 //	exchange:  first byte, the spare's ticket, its permit, sealed(padding to exchangeSize)
 //	exchanged: first byte, sealed(pb.Pass), which also covers the exchange
 //
-// A notice cannot be sealed, since the door has no key left that only the client shares. A false one costs an exchange or a handshake.
+// A notice cannot be sealed, since the door has no key left that only the client shares. A false one costs an exchange or a handshake,
+// or keeps the client from dialling the nodes that it names for a while.
 const (
 	firstOfNotice = (13+iota)<<4 | version
 	firstOfExchange
@@ -161,8 +162,9 @@ func forSender(packet []byte) bool {
 func (s *Sender) takeAboutPass(packet []byte) bool {
 	switch {
 	case len(packet) > ticketSize && packet[0] == firstOfNotice:
-		if s.takeNotice(Ticket(packet[1:]), packet[1+ticketSize:]) && s.config.Stranded != nil {
-			s.config.Stranded()
+		revoked := holdersIn(packet[1+ticketSize:])
+		if taken, stranded := s.takeNotice(Ticket(packet[1:]), revoked); taken && s.config.Noticed != nil {
+			s.config.Noticed(revoked, stranded)
 		}
 	case len(packet) > 0 && packet[0] == firstOfExchanged:
 		if given := s.openExchanged(packet); given != nil {
@@ -174,26 +176,31 @@ func (s *Sender) takeAboutPass(packet []byte) bool {
 	return true
 }
 
-// takeNotice reports whether no exchange can be expected to bring a pass.
-func (s *Sender) takeNotice(about Ticket, revoked []byte) (stranded bool) {
+func holdersIn(coded []byte) (holders []uint64) {
+	for holder, n := binary.Uvarint(coded); n > 0; holder, n = binary.Uvarint(coded) {
+		holders, coded = append(holders, holder), coded[n:]
+	}
+	return holders
+}
+
+// takeNotice reports whether it is about the client's pass, and whether no exchange can be expected to bring another.
+func (s *Sender) takeNotice(about Ticket, revoked []uint64) (taken, stranded bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !slices.ContainsFunc([]*pass{s.pass, s.permitted}, func(p *pass) bool { return p != nil && p.ticket == about }) {
-		return false
+		return false, false
 	}
 	now := s.config.Clock.Now()
 	if !s.outdated {
 		s.outdated, s.outdatedAt = true, now
 	}
-	for holder, n := binary.Uvarint(revoked); n > 0 && s.spare != nil; holder, n = binary.Uvarint(revoked) {
-		if revoked = revoked[n:]; holder == s.spare.holder {
-			s.spare = nil
-		}
+	if s.spare != nil && slices.Contains(revoked, s.spare.holder) {
+		s.spare = nil
 	}
 	if s.spare != nil && s.ctx.Err() == nil {
 		s.sendTo(s.spare.door, s.spare.request())
 	}
-	return s.spare == nil || now.Sub(s.outdatedAt) >= mostSilence
+	return true, s.spare == nil || now.Sub(s.outdatedAt) >= mostSilence
 }
 
 func (s *Sender) openExchanged(packet []byte) *pb.Pass {

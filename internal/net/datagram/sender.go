@@ -36,9 +36,10 @@ type Config struct {
 	Answered func(Renewal, *pb.Response)
 	// Exchanged takes a pass that has come for the spare, and must give it to SetPass.
 	Exchanged func(*pb.Pass)
-	// Stranded, if set, is told that the pass is outdated, and that only a connection can bring another.
-	Stranded func()
-	Clock    clock.Clock
+	// Noticed, if set, is told that the pass is outdated, with the holders that are said to be revoked. Anyone may have said so.
+	// stranded says that only a connection can bring another pass.
+	Noticed func(revoked []uint64, stranded bool)
+	Clock   clock.Clock
 }
 
 // Sender is a client's end. For renewals it has sockets and goroutines only while they are late. It is safe for concurrent use.
