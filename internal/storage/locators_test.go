@@ -159,13 +159,23 @@ func TestARewrittenRunIsNotFoundByItsOldLocator(t *testing.T) {
 	o.settle()
 	o.reclaim(true)
 	must(t, o.tryArchive(o.record, true))
-	o.checkAll()
+	check := func() {
+		t.Helper()
+		o.checkAll()
+		var all sought
+		for q := (PageQuery{Goal: o.applied.Load()}); q.From.GetAfter() < q.Goal; {
+			var err error
+			q.From, err = o.call().Page(t.Context(), o.latest(), q, &all)
+			must(t, err)
+		}
+		if got, err := o.feedAbout("nobody", false); err != nil || got.gone != all.gone || all.gone == 0 {
+			t.Errorf("a feed of a subject that is under way was told of %d trims of %d: %v", got.gone, all.gone, err)
+		}
+	}
+	check()
 	o.bucket.beforePut.Store(nil)
 	o.awaitLocators()
-	o.checkAll()
-	if got, err := o.feedAbout("nobody", false); err != nil || got.gone == 0 {
-		t.Errorf("a feed that is under way was told of %d trims: %v", got.gone, err)
-	}
+	check()
 }
 
 func TestADamagedOrMissingLocatorCostsNoEventAndIsMadeAgain(t *testing.T) {
