@@ -134,6 +134,7 @@ The last column marks each entry whose design has been replaced since.
 | [archive-checks](archive-checks.md) | When to trust that the archive has a run | In part, by [archive-address](archive-address.md): how a set knows its archive |
 | [s3-library](s3-library.md) | Keeping one S3 library of two | |
 | [archive-address](archive-address.md) | Recording where the archive is, and moving it | |
+| [a-year-of-objects](a-year-of-objects.md) | Writing, listing and expiring a year of history, with its roofline, and what still grows | |
 | [searching-before-a-loss](searching-before-a-loss.md) | The places that are searched before events count as lost, moved or erased | |
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next three |
@@ -270,7 +271,7 @@ The last column marks each entry whose design has been replaced since.
 | [time-shim](time-shim.md) | A false clock for each process | |
 | [mayhem](mayhem.md) | Every fault at once, with and without enough cores | |
 | [soak](soak.md) | Thirty minutes of faults, and what grew in them | |
-| [a-made-up-past](a-made-up-past.md) | Testing a cluster that is a year old, and what a day of age costs | |
+| [a-made-up-past](a-made-up-past.md) | Testing a cluster that is a year old, and what a day of age costs | In part, by [a-year-of-objects](a-year-of-objects.md): the size of its runs, and the costs |
 | [planted-bugs](planted-bugs.md) | Whether the checks can fail | |
 | [three-small-models](three-small-models.md) | What models of the read barrier, the halt and the first start on old logs found | |
 | [six-more-models](six-more-models.md) | Models of the record, the inquiry's length, guessed forks, vouches, sweeps and stray objects | |

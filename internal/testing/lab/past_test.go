@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/testing/lab/past"
@@ -87,6 +88,9 @@ func TestAMadeUpPastIsLaidOutAsARealOne(t *testing.T) {
 	}))
 	if v, err := madeUp.client.Admin().Verify(t.Context()); err != nil || len(v.Problems) > 0 {
 		t.Errorf("verifying gave %+v, %v", v, err)
+	}
+	if v, err := madeUp.client.Admin().VerifyBetween(t.Context(), time.Now().Add(-10*time.Minute), time.Now().Add(-8*time.Minute)); err != nil || len(v.Problems) > 0 {
+		t.Errorf("verifying a stretch gave %+v, %v", v, err)
 	}
 	t.Log(layoutOf(madeUp))
 

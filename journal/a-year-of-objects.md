@@ -1,0 +1,100 @@
+# A year of objects
+
+## The problem
+
+At 500,000 events/s, 0.6.0 made an object every 32 s, and took 75 s to archive it. Each upload listed the bucket four times, each
+start opened every object, and the planner went through every run under the lock that apply takes. With [a made-up past](a-made-up-past.md),
+the appends' p99 rose from 2.3 ms to 115 ms at 30 days, and to 14 s at a year. A new disk was not filled at 10 days.
+
+## The roofline
+
+A day has 43 billion events, and 3.1 TB at 72 bytes each. The store is assumed to take 20 ms for a request, 100 ms for a page of 1,000 names,
+and 90 MB/s on a connection. The prices are assumed too: $0.022 for a GB and month, $5 for a million writes or listings, and $0.40 for a million reads.
+
+| For each day, at a year | The floor | 0.6.0 | Now |
+| --- | --- | --- | --- |
+| Objects | Any | 2,700 | 169 |
+| Bytes written | 3.1 TB | The same | The same |
+| Bytes read back | 3.1 TB, once | 12.5 TB | The same: twice by the node that leads, and once by each other |
+| Writes | 600 parts of 5 GB | 200,000, $1 | 190,000, $0.94 |
+| Reads | 600 | 6 million, $2.40 | The same |
+| Pages of listings | 0 | 10.6 million, $53, which would take 12 days | About 2,000, $0.01 |
+| Keeping the year | $830 | The same | The same |
+
+So requests cost 0.4% of the storage, and larger parts or chunks are not worth their memory. What matters is time. One connection gives 48 MB/s of 2 MiB chunks,
+and 75 MB/s of 16 MiB parts. With 16 of each at once, an upload and two reads in a row can reach 290 MB/s. Runs arrive at 36 MB/s.
+
+## What each change gains
+
+| Change | By itself |
+| --- | --- |
+| A job keeps 16 chunks on their way, and sends 16 parts at once | A run of 4 GiB is archived at 155 MB/s in the mock, which is 4.3 times the rate of arrival, and one of 1 GiB at 126 to 131, which is 3.5 times. 0.6.0 gave 15. `BenchmarkArchiving` has one node, and shares its cores with the mock |
+| The catalogue's totals and its trusted start are worked out once for each change, off the lock | The prototype of this took the p99 from 115 to 3.2 ms at 30 days, and from 14 s to 10.7 ms at a year |
+| A connection carries only the names that have changed | Under 100 bytes for a seal at any age, where a year had 90 MB |
+| Runs of 256 windows | 60,987 runs in a year, and not 975,796. Each event is still merged once, and the index has a fifth of the bytes |
+| Listings by range | 5 requests for three ranges and the claim, among 20,000 objects or 60,000 |
+| A start opens 32 objects at each end | 64 objects, and not all |
+| A new disk records old runs from its ledger | At a year it had not ended after 90 s, and then took 8.0 s. Asking the peers for no list of those runs made that 4.2 s |
+| Sixteen expired objects become one run of marks | 1 upload and 2 entries, where there were 17 and up to 34 |
+
+## Measured
+
+These are on four cores of a busy machine, with data in memory, 2,000 events/s and no readers. Each run of the past is tiny, so they show the cost of the runs' number.
+
+| | New | A day | 30 days | A year |
+| --- | --- | --- | --- | --- |
+| Runs | 0 | 167 | 5,013 | 60,987 |
+| A wiped server is whole after | | 1.1 s | 1.3 s | 4.2 s |
+| A killed server applies the log again within | | | | 2.1 s |
+| The appends' p50, in three alternating runs | 3.6, 3.2, 2.9 ms | | | 3.1, 3.2, 3.1 ms |
+| Their p99 | 9.7, 14, 34 ms | | | 20, 30, 17 ms |
+| The nodes' cores | 2.1, 2.2, 2.3 | | | 2.2, 2.2, 2.2 |
+| A node's memory | 75 MiB | | | 210 MiB |
+
+The median p99 is 1.4 times the new cluster's, and the target is 1.2. The machine's noise is larger than that, so it needs a quiet one. The wipes and the kill are single runs.
+
+A rule that expired 13 days of a year at once removed 1,100 objects from a follower's list in 72 s, where 0.6.0 deleted 2 in 30 s at ten days. Real indexes take longer to read.
+
+On SeaweedFS, an object of 1 GiB was archived at 136 MB/s, with the store on the same four cores. Eight uploads survived 110 kills with power cuts, and their expiry 30,
+in a bucket that was too large for one listing.
+
+## Decisions
+
+**An object is still one run.** A set that fills 256 windows within twice `--archive-after` merges them [in one step](merging-once.md), as it does with no archive. So no format
+is new, and nothing is converted. Packing several runs into an object would have spared the room for that merge. But it keeps sixteen indexes and sixteen requests for a stream's read, and needs
+a second kind of name in every gate.
+
+The first bound that we thought of was half of `--archive-after`. A set at 130,000 events/s would then have made 700 objects a day, four times as many as a busier one.
+
+**Nodes need not agree on that merge.** If the node that leads lacks the room, it archives the sixteen smaller runs. Another node would have kept its 18 GB for good, so it now gives
+them up for those objects, by the usual gate. `models/parts.pml` has that step, and three rules that lose events. Its first version called two of them safe, because the other node's disk was never lost.
+
+**A listing by range is as good a proof as a whole one was.** One request must show an object beside the claim, since two may reach two buckets. But past 1,000 objects a listing
+was already many requests. So a bucket that fits one page is still listed in one, and a larger one gives the pages that matter. A copy of the claim beside each day's objects would be stronger,
+but moves and erasures would have had more marks to close. The collector looks where the ledger has changed, and at 900 further runs by turns, for what a former leader left.
+
+**All objects are opened only while the members change.** That is when a last copy can be dropped. So `set replace` still opens 62,000 objects at a year, which is at least 5 minutes (worked out).
+
+**The catalogue is a flat list, in the state and in memory.** We were to keep its old parts in the bucket, as a tree by time, and did not build that. At a year the list has 6 MB in a snapshot of
+about 60, and 4.4 MB on a node. It is also the only record of which objects ought to exist that does not go with the bucket, and reads, erasures, recoveries and salvages all
+take it as a slice. The price is that some background work still goes through it: each change of a folder copies it, and the archiver and the mergers compare it each second. A tree pays off at about ten times this number.
+
+**Expiry still uploads.** A run also has the ranges of ended tokens, by which a client learns whether its append was stored, and the marks by which a feed learns what it missed. With no upload
+those would be only on the nodes, or lost. They take about a ten-thousandth of the sixteen objects' bytes.
+
+**`backup --new-only` is off by default.** A backup that does not read the earlier files can report success on top of a damaged one.
+
+## Wrong guesses
+
+- Fetching ahead into the readers' shared cache seemed enough. Its 32 chunks hold what two jobs fetch ahead, so each job now has its own.
+- Giving every long read such a cache of its own failed a test, in which a feed reads an object that was deleted because all its events are trimmed and the archive is full. It passes only by what the shared cache kept.
+- A group of expired runs was first checked by the round's trims, and written by a copy of them. Where the two differed, it copied every event.
+- The scrub of a node's own disk seemed harmless. It opened every object in each pass, with no pause.
+
+## What still grows
+
+- **An erasure** rewrites each object that has the stream, one at a time, and reads it back three times. At 30 days that is about two weeks (extrapolated from the rates above and those of merging), where the target is a day.
+  That needs several rewrites at once on all nodes, or `UploadPartCopy` for the blocks that stay and checks of only the others.
+- A folder is listed whole, as is a bucket in an erasure, a move, a recovery and a search for a lost object.
+- An archive of an earlier release keeps its sixteen times as many objects until they expire.
+- The reads that check a new object come in bursts of up to 800 MB/s on each node. We did not measure what that costs the appends on a real network, nor a merge of 256 windows at full size.
