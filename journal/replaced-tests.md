@@ -567,6 +567,7 @@ Nobody but its author has checked this change yet.
 | `TestPushBackResendsInOrderWithASmallerWindow`, the tests of stopped sets and of credit in `holder` | They send the frames that a door now sends. One batch goes after a refusal, in place of half |
 | `TestAnAppendThatWasOvertakenIsSentAgain`, `TestABacklogIsNotBegunOnThePath`, the simulation's `TestBatchesInFlightAreSettledExactly` | The same checks. Their appends are closer together or farther apart, since those behind an overdue answer now gather |
 | The tests in `holder` of an append that is too large for a path | It now has 8 KiB, since smaller ones span datagrams |
+| `TestADeadWorkersShardsMoveWhileTheRateIsThreeTimesCapacity` | It passed with its own seed, but not with one in five. Its checks are an expected failure again, over many seeds. An ordinary test allows 15 s and a handover, and also demands the rate |
 | `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | Credit is now small at first, and comes back with use |
 
 ## Bulletins and the handshakes' share

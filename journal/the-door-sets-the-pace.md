@@ -80,7 +80,8 @@ So the least is 91 to 95% of the best, and **the target of 95% is missed.** At c
 client sends once in about 2 s. The first seconds after a jump from nothing are worse, at 143,000 to 205,000: by their counts, probes, paths and handshakes then take about half of the core.
 
 Two runs, still with the larger first credit, offered 750,000 for ten minutes. Every minute confirmed 221,000 to 239,000, no lease was lost or suspended, and ten dead workers' shards moved within 13.0 and 12.1 s. One had a handover, for a write of 630 ms.
-Over twelve shorter runs the shards moved in 12.0 to 13.4 s, against 10.7 to 11.3 in the calm.
+Over twelve shorter runs the shards moved in 12.0 to 13.4 s, against 10.7 to 11.3 in the calm. So **13 s is missed in about one run in five,** counting those with a handover. The last renewal, the notice and the
+grant each wait in a starved process's queue. Longer pauses, a queue of 100 ms and a shorter horizon each took 0.2 s off the median, and none ended the misses. Those messages need to go first within a door.
 
 ## With real processes
 

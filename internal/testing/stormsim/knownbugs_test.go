@@ -78,15 +78,36 @@ func TestKnownBugGoodputIsNotFlatFromOneToFourTimesCapacity(t *testing.T) {
 	m.expect(t, "goodput collapses when the rate jumps past capacity")
 }
 
-func TestADeadWorkersShardsMoveWhileTheRateIsThreeTimesCapacity(t *testing.T) {
-	t.Parallel()
+// takeOver kills some workers while the rate is three times capacity, and goes on for so many seconds.
+func takeOver(t *testing.T, seed uint64, seconds int) (*Report, misses) {
+	t.Helper()
 	config := storm(t, "takeover", 4000, 3*capacity, 16)
-	config.Steps[0].Seconds = config.Faults[0].Second + 13
+	config.Seed, config.Steps[0].Seconds = seed, config.Faults[0].Second+seconds
 	r := run(t, config)
 	var m misses
-	m.none(r, Suspensions, LostLeases, Elections)
-	m.unless(len(r.Takeovers) == victims, "%d of %d shards have moved within 13 s", len(r.Takeovers), victims)
+	m.none(r, Suspensions, LostLeases)
+	m.unless(len(r.Takeovers) == victims, "%d of %d shards have moved within %d s", len(r.Takeovers), victims, seconds)
+	return r, m
+}
+
+func TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards(t *testing.T) {
+	t.Parallel()
+	r, m := takeOver(t, 1, 15)
+	confirmed := r.Between(6, 18).Rate(Confirmed)
+	m.unless(confirmed >= 0.8*capacity, "%.0f events a second are confirmed", confirmed)
 	m.fail(t)
+}
+
+// About one seed in five misses.
+func TestKnownBugAnOverloadCanDelayATakeoverOrMoveTheLeader(t *testing.T) {
+	t.Parallel()
+	var m misses
+	for seed := uint64(1); seed <= 30 && len(m) == 0; seed++ {
+		var r *Report
+		r, m = takeOver(t, seed, 13)
+		m.none(r, Elections)
+	}
+	m.expect(t, "at three times capacity, a dead worker's shards take over 13 s to move, or the leader changes")
 }
 
 func TestKnownBugAFleetOf40000TakesOverTenSecondsToStart(t *testing.T) {

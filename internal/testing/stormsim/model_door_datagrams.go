@@ -2,8 +2,8 @@ package stormsim
 
 import (
 	"bytes"
-	"time"
 	"net"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/datagram"
