@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,8 +19,10 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
@@ -270,6 +273,12 @@ func TestKafkaGetsEachEventInItsStreamsOrderThroughKillsAndPauses(t *testing.T) 
 			if p, seen := partitionOf[shard]; seen && p != record.Partition || record.Value == nil {
 				t.Fatalf("event %d of %s is in partition %d, with the value %v", seq, shard, record.Partition, record.Value)
 			}
+			i := slices.IndexFunc(r.leases, func(l *driftproof.Lease) bool { return l.Shard() == shard })
+			if !slices.ContainsFunc(record.Headers, func(h kgo.RecordHeader) bool {
+				return h.Key == "driftproof-token" && string(h.Value) == fmt.Sprint(r.leases[i].Token())
+			}) {
+				t.Fatalf("event %d of %s lacks its token, which alone tells it from one that a recovery has lost", seq, shard)
+			}
 			partitionOf[shard] = record.Partition
 			found.take(shard, seq, string(record.Key), record.Value)
 		}
@@ -287,5 +296,49 @@ func TestAMissingTopicOrFolderIsNamed(t *testing.T) {
 		if out, err := r.command(args...).CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
 			t.Errorf("%v gave %v: %s", args, err, out)
 		}
+	}
+}
+
+// A broker refuses one request for good, as while a topic's rights or limits are being changed.
+func TestKafkaGetsNoEventAheadOfOneThatItHasRefused(t *testing.T) {
+	r := newTrial(t)
+	kafka, err := kfake.NewCluster(kfake.SeedTopics(1, "scans"))
+	check(t, err)
+	defer kafka.Close()
+	for range 4 {
+		r.grow(5000)
+	}
+	refusals := 0
+	kafka.ControlKey(int16(kmsg.Produce), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		kafka.KeepControl()
+		produce := request.(*kmsg.ProduceRequest)
+		if len(produce.Topics) == 0 {
+			return nil, nil, false
+		}
+		topic := produce.Topics[0]
+		var batch kmsg.RecordBatch
+		if batch.ReadFrom(topic.Partitions[0].Records) != nil || batch.NumRecords < 9000 || refusals == 2 {
+			return nil, nil, false
+		}
+		refusals++
+		response := produce.ResponseKind().(*kmsg.ProduceResponse)
+		response.Topics = []kmsg.ProduceResponseTopic{{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{{ErrorCode: kerr.PolicyViolation.Code}}}}
+		return response, nil, true
+	})
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(kafka.ListenAddrs()...), kgo.ConsumeTopics("scans"), kgo.FetchMaxWait(50*time.Millisecond))
+	check(t, err)
+	defer consumer.Close()
+	r.start("kafka", "out", "scans", "--brokers", strings.Join(kafka.ListenAddrs(), ","))
+	found := copied{t: t, last: map[string]int{}}
+	await(t, "all is exported", func() bool {
+		for record := range consumer.PollFetches(nil).RecordsAll() { //nolint:staticcheck // with no context it does not wait
+			seq, err := strconv.Atoi(string(record.Headers[1].Value))
+			check(t, err)
+			found.take(string(record.Headers[0].Value), seq, string(record.Key), record.Value)
+		}
+		return found.new == r.each*streams
+	})
+	if kafka.Close(); refusals == 0 {
+		t.Error("no request was refused")
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -35,7 +37,7 @@ type kafkaCmd struct {
 }
 
 const (
-	shardHeader, seqHeader = "driftproof-shard", "driftproof-seq"
+	shardHeader, seqHeader, tokenHeader = "driftproof-shard", "driftproof-seq", "driftproof-token"
 	// recordOverhead is more than a record and its batch take besides the shard's name, the key and the value.
 	recordOverhead = 1024
 )
@@ -45,17 +47,14 @@ func (c kafkaCmd) Run(j *job) error {
 	if err != nil {
 		return err
 	}
-	kafka, err := kgo.NewClient(append(options, kgo.SeedBrokers(c.Brokers...), kgo.DefaultProduceTopic(c.Topic), kgo.ProducerBatchMaxBytes(c.MaxBatchBytes),
-		kgo.RecordPartitioner(byShard{kgo.StickyKeyPartitioner(nil)}), kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)))...)
-	if err != nil {
-		return err
-	}
-	defer kafka.Close()
-	if err := c.checkTopic(j.ctx, kafka); err != nil {
+	options = append(options, kgo.SeedBrokers(c.Brokers...), kgo.DefaultProduceTopic(c.Topic), kgo.ProducerBatchMaxBytes(c.MaxBatchBytes),
+		kgo.ManualFlushing(), kgo.MaxBufferedRecords(math.MaxInt), // see produce
+		kgo.RecordPartitioner(byShard{kgo.StickyKeyPartitioner(nil)}), kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)))
+	if err := c.checkTopic(j.ctx, options); err != nil {
 		return fmt.Errorf("the topic %q: %w", c.Topic, err)
 	}
 	slog.Info("copying to Kafka", "group", c.Group, "topic", c.Topic)
-	return j.consume(c.Group, func(share *driftproof.Share) error { return c.export(j, kafka, share) })
+	return j.consume(c.Group, func(share *driftproof.Share) error { return c.export(j, options, share) })
 }
 
 func (c kafkaCmd) security() (options []kgo.Opt, _ error) {
@@ -87,7 +86,12 @@ func (c kafkaCmd) security() (options []kgo.Opt, _ error) {
 	return append(options, kgo.SASL(scram.Auth{User: c.User, Pass: password}.AsSha512Mechanism())), err
 }
 
-func (c kafkaCmd) checkTopic(ctx context.Context, kafka *kgo.Client) error {
+func (c kafkaCmd) checkTopic(ctx context.Context, options []kgo.Opt) error {
+	kafka, err := kgo.NewClient(options...)
+	if err != nil {
+		return err
+	}
+	defer kafka.Close()
 	found, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &c.Topic}}}).RequestWith(ctx, kafka)
 	if err != nil {
 		return err
@@ -99,7 +103,12 @@ func (c kafkaCmd) checkTopic(ctx context.Context, kafka *kgo.Client) error {
 }
 
 // export lets a page's position be saved only once Kafka has confirmed all of its events.
-func (c kafkaCmd) export(j *job, kafka *kgo.Client, share *driftproof.Share) error {
+func (c kafkaCmd) export(j *job, options []kgo.Opt, share *driftproof.Share) error {
+	kafka, err := kgo.NewClient(options...)
+	if err != nil {
+		return err
+	}
+	defer kafka.Close()
 	ctx, cancel := j.finishing(share)
 	defer cancel()
 	for page, err := range share.Pages(driftproof.PageOptions{}) {
@@ -116,7 +125,7 @@ func (c kafkaCmd) export(j *job, kafka *kgo.Client, share *driftproof.Share) err
 			}
 			records[i] = recordOf(e)
 		}
-		if err := kafka.ProduceSync(ctx, records...).FirstErr(); err != nil {
+		if err := produce(ctx, kafka, records); err != nil {
 			return fmt.Errorf("producing to Kafka: %w", err)
 		}
 		j.progress.exported.Add(int64(len(records)))
@@ -124,9 +133,31 @@ func (c kafkaCmd) export(j *job, kafka *kgo.Client, share *driftproof.Share) err
 	return nil
 }
 
+// produce lets no record pass one that fails. A failure takes along only the records that the client has for that partition by then.
+// So the client must be the share's own, and it sends nothing until it has them all.
+func produce(ctx context.Context, kafka *kgo.Client, records []*kgo.Record) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var answered sync.WaitGroup
+	answered.Add(len(records))
+	for _, r := range records {
+		kafka.Produce(ctx, r, func(_ *kgo.Record, err error) {
+			if err != nil {
+				fail(err)
+			}
+			answered.Done()
+		})
+	}
+	if ctx.Err() == nil && kafka.Flush(ctx) == nil { // that fails only with the context
+		answered.Wait()
+	}
+	return context.Cause(ctx)
+}
+
 func recordOf(e driftproof.Event) *kgo.Record {
 	r := &kgo.Record{Value: e.Data, Timestamp: e.Time,
-		Headers: []kgo.RecordHeader{{Key: shardHeader, Value: []byte(e.Shard)}, {Key: seqHeader, Value: strconv.AppendUint(nil, uint64(e.Seq), 10)}}}
+		Headers: []kgo.RecordHeader{{Key: shardHeader, Value: []byte(e.Shard)}, {Key: seqHeader, Value: strconv.AppendUint(nil, uint64(e.Seq), 10)},
+			{Key: tokenHeader, Value: strconv.AppendUint(nil, uint64(e.Token), 10)}}}
 	if r.Value == nil {
 		r.Value = []byte{} // to Kafka, no value at all deletes the key
 	}

@@ -402,6 +402,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **Steps raced, or came in the wrong order**
 
+- [The export to Kafka let events pass refused ones, and its rule for repeats then dropped those](export-to-kafka-lets-events-pass-refused-ones.md)
 - [Feeds that appended to one file garbled each other's events](feeds-that-append-to-one-file-garble-each-others-events.md)
 - [A group was split by a pool that it did not read](group-is-split-by-a-pool-that-it-does-not-read.md)
 - [A resize whose terminal hung up left the group paused](killed-resize-leaves-the-group-paused.md)
