@@ -1,15 +1,21 @@
 package server_test
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/locator"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // withEvictedIndexes returns a cluster with some archived runs, whose indexes so many of its three storage nodes have evicted.
@@ -23,12 +29,9 @@ func withEvictedIndexes(t *testing.T, bucket archive.Bucket, nodes int) (_ *hist
 		c.stop(n)
 		c.start(n)
 	}
-	hasIndex := func(n *local.Node) bool {
-		return slices.ContainsFunc(c.files(n, "*.index"), func(name string) bool { info, err := os.Stat(name); return err != nil || info.Size() > 0 })
-	}
 	c.until("the indexes are evicted, and there is a locator", func() bool {
 		names, err := bucket.List(c.ctx)
-		return err == nil && strings.Contains(strings.Join(names, " "), ".head-") && !slices.ContainsFunc(c.holders[:nodes], hasIndex)
+		return err == nil && strings.Contains(strings.Join(names, " "), ".head-") && !slices.ContainsFunc(c.holders[:nodes], c.hasIndex)
 	})
 	return c, objects
 }
@@ -46,4 +49,96 @@ func TestALostObjectOfWhichOneNodeHasTheIndexCostsNoEarlierEvent(t *testing.T) {
 	c, objects := withEvictedIndexes(t, bucket, 2)
 	c.check(bucket.Delete(c.ctx, objects[1]))
 	c.wantGaps(10, c.acceptGaps())
+}
+
+// evictEverywhere restarts the holders with no room for an index.
+func (c *historyCluster) evictEverywhere() {
+	c.options.IndexCache = 1
+	c.whileStopped(func(*local.Node) {})
+	c.until("the indexes are evicted", func() bool { return !slices.ContainsFunc(c.holders, c.hasIndex) })
+}
+
+func (c *historyCluster) hasIndex(n *local.Node) bool {
+	return slices.ContainsFunc(c.files(n, "*.index"), func(name string) bool {
+		info, err := os.Stat(name)
+		return !strings.Contains(name, "-0e-") && (err != nil || info.Size() > 0)
+	})
+}
+
+// The archive has moved since the fork, so the address that the log knows has no object.
+func TestARecoveryReadsNoEvictedIndexThatTheLogNames(t *testing.T) {
+	c, _, _, _ := startWithSettledArchive(t)
+	c.evictEverywhere()
+	goBack := c.saveDisks()
+	_, err := c.client.Admin().MoveArchive(c.ctx, t.TempDir())
+	c.check(err)
+	c.until("the move has ended", func() bool { return len(c.archive().Left) == 0 })
+	goBack()
+}
+
+func TestABackupLeavesANodeThatWaitsForAnEvictedIndex(t *testing.T) {
+	folder := archive.Folder{FS: disk.Dir(t.TempDir())}
+	c := startHistoryCluster(t, folder)
+	c.archiveRuns(1, c.holders)
+	c.evictEverywhere()
+	bucket := &silencing{Bucket: folder}
+	bucket.silent.Store(true)
+	c.stop(c.layout.Servers[0]) // which takes the backup
+	c.options.Bucket = bucket
+	c.start(c.layout.Servers[0])
+	c.check(c.write(1))
+	began := time.Now()
+	c.addBackup(newBucket(t, t.TempDir()))
+	if took := time.Since(began); took > 45*time.Second { // a read of the archive is tried for a minute
+		t.Errorf("the backup took %v", took)
+	}
+}
+
+// Every block is sound, and a node with the index would write the object again.
+func TestKnownBugADamagedIndexThatAllNodesHaveEvictedCostsItsWholeObject(t *testing.T) {
+	dir := t.TempDir()
+	c, objects := withEvictedIndexes(t, newBucket(t, dir), 3)
+	name := filepath.Join(dir, "test", objects[1])
+	object, err := os.ReadFile(name)
+	c.check(err)
+	info, _ := run.Identify(object)
+	index, err := run.Open(info, bytes.NewReader(object))
+	c.check(err)
+	object[index.IndexOffset()] ^= 1
+	c.whileStopped(func(*local.Node) { c.check(os.WriteFile(name, object, 0o600)) })
+	c.until("the object is found damaged", func() bool { return strings.Contains(strings.Join(c.verify().Problems, ""), "checksum") })
+	var refused bool
+	c.until("the loss is listed or refused", func() bool {
+		_, err := c.client.Admin().FindLoss(c.ctx)
+		refused = err != nil && strings.Contains(err.Error(), "move it out of the archive")
+		return refused || err == nil
+	})
+	if refused {
+		c.check(os.Remove(name))
+		c.wantGaps(10, c.acceptGaps())
+	}
+	knownbug.Expect(t, refused, "one bit in an evicted index costs all the events of its object")
+}
+
+// A new node takes only the older runs from its ledger, and its peers have no index of this one to give it.
+func TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement(t *testing.T) {
+	c, objects := archivingSet(t, 3)
+	c.check(c.write(10))
+	c.seal(c.options.FanIn + 1)
+	c.until("the run is archived", func() bool {
+		return !slices.ContainsFunc(c.holders, func(n *local.Node) bool { return len(c.files(n, "*-80e-*.index")) == 0 })
+	})
+	c.evictEverywhere()
+	c.archiveAndLose(objects, "*-80e-*")
+	c.whileStopped(func(*local.Node) {})
+	fresh, err := c.layout.AddStorage()
+	c.check(err)
+	c.start(fresh)
+	old := c.holders[0].ID
+	_, err = c.client.Admin().ReplaceStorageNode(c.ctx, old, driftproof.StorageNode{ID: fresh.ID, PeerAddr: fresh.Peer})
+	c.check(err)
+	time.Sleep(8 * time.Second)
+	all, err := c.client.Admin().Sets(c.ctx)
+	c.check(err)
+	knownbug.Expect(t, slices.ContainsFunc(all[1].Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == old }), "the replacement waits")
 }

@@ -28,11 +28,11 @@ func (s *set) export(ctx context.Context, tip Tip, through uint64, first firstKe
 			if r, ok = l.runs.Next(at); !ok {
 				return errMissing(at + 1)
 			}
-			h, err = s.catalog.Hold(r)
+			h, err = s.hold(ctx, r)
 			return err
 		})
 		if err == nil {
-			err = s.exportRun(ctx, r, h, Tip{at, tip.Overlaps}, through, first, add)
+			err = s.exportRun(ctx, r, s.within(ctx, r, h), Tip{at, tip.Overlaps}, through, first, add)
 			h.Release()
 			at = r.Through
 		}
@@ -42,6 +42,15 @@ func (s *set) export(ctx context.Context, tip Tip, through uint64, first firstKe
 		return unavailable(err) // another node may have a sound copy
 	}
 	return err
+}
+
+// within returns a view of a handle, whose reads of an evicted index end with a context. Only the handle itself is released.
+func (s *set) within(ctx context.Context, r catalog.Run, h *catalog.Handle) *catalog.Handle {
+	if !h.InObject() {
+		return h
+	}
+	object := s.blocks(ctx, r, h, scan)
+	return &catalog.Handle{Reader: s.indexOf(ctx, h, object), File: io.NewSectionReader(object, h.IndexOffset(), h.File.Size())}
 }
 
 // Each part that is taken out of a run costs two passes through all of it. So a run that is larger than so many small groups, or 4 GiB, goes

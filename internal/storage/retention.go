@@ -137,13 +137,30 @@ func (e *expiry) walkAll(l *layout) error {
 func (e *expiry) headerOf(s source) (run.Header, error) {
 	if s.window != nil {
 		return s.window.Header(), nil
+	} else if e.isEvicted(s) {
+		if err := e.archiveAnswers(); err != nil {
+			return run.Header{}, err
+		}
 	}
 	return e.header(s.run)
 }
 
-// dropYoung drops the sources that are too new for the age limit.
-func (e *expiry) dropYoung(ss *sources) (err error) {
+func (e *expiry) isEvicted(s source) bool { return s.window == nil && !e.catalog.HasIndex(s.run) }
+
+// dropYoung drops the sources that are too new for the age limit. It asks the archive only if the limit falls among the evicted indexes.
+func (e *expiry) dropYoung(ss *sources) error {
+	err := e.dropYoungUnless(ss, e.isEvicted)
+	if n := len(ss.list); err == nil && n > 0 && e.isEvicted(ss.list[n-1]) {
+		return e.dropYoungUnless(ss, func(source) bool { return false })
+	}
+	return err
+}
+
+func (e *expiry) dropYoungUnless(ss *sources, countsAsOld func(source) bool) (err error) {
 	old, _ := slices.BinarySearchFunc(ss.list, e.to, func(s source, to int64) int {
+		if countsAsOld(s) {
+			return -1
+		}
 		h, failed := e.headerOf(s)
 		if failed != nil {
 			err = failed

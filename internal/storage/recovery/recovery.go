@@ -142,7 +142,7 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 	if err != nil {
 		return err
 	}
-	if err := e.rollForward(e.Catalog.Runs(), objects); err != nil {
+	if err := e.rollForward(e.mayShowLostTrims(), objects); err != nil {
 		return err
 	}
 	return e.cut(objects)

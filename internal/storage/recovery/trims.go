@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -79,6 +80,16 @@ func (e *entry) rollForward(runs catalog.Runs, objects []object) error {
 		return nil
 	}
 	return e.Commit(&pb.RolledForward{Archived: names})
+}
+
+// mayShowLostTrims leaves out the runs that the log names and whose indexes are only in the archive. Their trims were committed before
+// they were, and a year of those indexes takes hours to read.
+func (e *entry) mayShowLostTrims() catalog.Runs {
+	committed := archiver.Counting(e.GetState().GetArchived())
+	return slices.DeleteFunc(slices.Clone(e.Catalog.Runs()), func(r catalog.Run) bool {
+		named, _ := committed.Next(r.After)
+		return named == r && !e.Catalog.HasIndex(r)
+	})
 }
 
 func (e *entry) findFreed(r *run.Reader, lost bool, found *freed) error {

@@ -185,7 +185,10 @@ func (s *Node) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, arch
 			h.Spans = nil
 		}
 	}
-	if err := errors.Join(spans.Err(), ctx.Err()); err != nil {
+	if failed, ok := errors.AsType[*run.Error](spans.Err()); ok && failed.InObject && archiver.IsDamage(failed) {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the index of the object %s is damaged, and this node has no copy of it. Put back a sound object, or move it out of the archive to give it up",
+			s.Archiver.ObjectName(r.Info))
+	} else if err := errors.Join(spans.Err(), ctx.Err()); err != nil {
 		return err
 	}
 	if yield(h); damaged {
