@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -87,11 +88,15 @@ func (c *cluster) eraseSecret(during func(erase func())) {
 	})
 }
 
-// filesWith searches the archive, and the data folder of every member.
+// filesWith searches the archive, the data folder of every member, and each server's record.
 func (c *cluster) filesWith(needle []byte) []string {
 	roots := []string{c.path("archive")}
 	for _, p := range slices.Concat(c.servers, c.setNodes()) {
 		roots = append(roots, c.path("data", p.name))
+	}
+	for _, p := range c.servers {
+		records, _ := filepath.Glob(c.path("state", "driftproof", "servers", fmt.Sprint("*.", p.id))) // the pattern is well formed
+		roots = append(roots, records...)
 	}
 	return search(needle, roots...)
 }

@@ -599,3 +599,23 @@ Nobody but its author has checked this change yet. [Its entry](one-allowance.md)
 | `TestAWaitSaysThatTheCertificateFailsItsCheck` in `testing/client` | Its append is too large for a path. A client with one door now opens a path to it again, so a small one could be stored with no connection |
 | The doors that `holder` and `driver` play | They answer calls on a path, and say whether they have a leader when a path is probed |
 | `TestKnownBugAClientWithOneAddressOpensNoPathOnceTCPIsCut` in `testing/client`, `TestKnownBugGatewaysThatFailDelayACrowd`, `TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath` and `TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity` in `stormsim` | Ordinary tests, with the same checks. The simulated host of a dead door now refuses the packets of paths, as it did copies of renewals |
+
+## A second reading: the record, the archive and the rounds
+
+Someone who wrote none of them compared each test that changed with the record, the rounds and the new archive, in `authority`, `server`, `storage`, `nodesim`, `lab` and `audit`.
+
+| Test | Verdict |
+| --- | --- |
+| `TestTheRecordsKnowOfACommitAsSoonAsItIsConfirmed` | It had stopped demanding that nothing is committed while the servers wait. That is restored |
+| `TestAServerTellsOnlyTheSecretsOfItsGeneration` | It had lost the restart of the test that it replaced. It now checks that an old secret is gone from the disk too |
+| `TestFollowersHearOfTheLastCommitWhenTheLoadPauses` | **Weaker,** by design: three gaps after the commit, where it allowed two gaps and 2 ms after the load. It took its bound from the product's constant, and now has its own |
+| The search for erased bytes in `audit` | It was unchanged, and so missed the records, which now hold events. It searches them |
+| The other tests of rounds | Stricter for a lone caller, who is never held. The bound of one round for each gap now applies only to slow commits, and one empty append after each heartbeat is not counted. Both follow from the design |
+| `TestServersGoOnWhileAllTheirRecordsHang`, `TestAnImageFromWhileTheRecordsHungNeedsAVouch` | The rule is reversed, and the new tests are stricter about losses. The bound of 1 s is kept for a minority |
+| `TestTheMembersChangeWhileAMinoritysRecordsHang`, `TestAHungRecordKeepsNoLeaseOutOfTheWitness`, `TestServerGoesOnAndSaysSoWhileItCannotRecordTheMembers` | Their faults are narrower, as they must be now that a server waits for its record. Their checks are the same |
+| `TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines`, the producers of `nodesim` and `audit`, power cuts in the world of `consensus`, the simulation's search for erased bytes | Stricter |
+| The simulation's `checkKept` | As strict. Parts must join by their digests, and an empty index may go only if its object cannot be opened |
+| `TestBatchesInFlightAreSettledExactly`, `testArchiving`, the tests of `ackedFile`, and the others in `replica`, `state` and `storage` | As strict. Only calls or timing changed, and `testArchiving` no longer counts locators as runs |
+| `TestApplyIsOverloadedOnlyWhileItHardlyRests` | It went with the code that it tested |
+| The lab's made-up past | Stricter, since it compares the levels of runs and cuts too |
+| The older tests of the archive in `server` | Unchanged, but they run with every index on the disk. With all evicted, [several failed](bugs/evicted-indexes-bring-three-stalls-back.md) |

@@ -88,7 +88,7 @@ func pausedWorld(t *testing.T) *world {
 
 func TestFollowersHearOfTheLastCommitWhenTheLoadPauses(t *testing.T) {
 	w := pausedWorld(t)
-	w.run(closeGaps * testGap)
+	w.run(3 * testGap)
 	for _, s := range w.all() {
 		if last := w.leader().core.log.last().index; s.applied != last {
 			t.Errorf("server %d has applied %d of %d entries", s.id, s.applied, last)

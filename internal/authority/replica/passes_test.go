@@ -41,4 +41,10 @@ func TestAServerTellsOnlyTheSecretsOfItsGeneration(t *testing.T) {
 	if told := p.all(); len(told) != 1 || datagram.GenerationOf(told[0]) != 1 {
 		t.Errorf("after %q, doors are told %q", known, told)
 	}
+	must(0, p.save())
+	for _, secret := range loadPassSecrets(p.fs, p.logger).kept {
+		if bytes.Equal(secret, known) {
+			t.Errorf("a restart brings %q back", known)
+		}
+	}
 }

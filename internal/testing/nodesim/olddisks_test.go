@@ -93,7 +93,9 @@ func TestTheRecordsKnowOfACommitAsSoonAsItIsConfirmed(t *testing.T) {
 		if pools, err := admin.Pools(ctx); err == nil { // the records can make up for one write
 			w.assert(len(pools) == 2, "the cluster goes on with the pools %v", pools)
 		} else {
+			w.expectNoCommit()
 			w.awaitStatus(lostWrites)
+			w.sleep(5 * time.Second)
 		}
 	})
 }
