@@ -37,7 +37,7 @@ gRPC for Python shows its caller no certificate. So that client makes a handshak
 certificates have, such as a load balancer's, can lead the two connections to different nodes. Relaying all traffic through Python would close that, at a cost for every byte. We did not build it.
 
 gRPC also dials again by itself if a connection breaks just as a call begins, and no look comes before that dial. So `ARevokedNodeGetsNoKey` failed for Python in 10 of about 350 runs, with twelve at once on three cores.
-We found no option of gRPC that forbids that dial. Since 0.7.0 gRPC [trusts only the certificates that the client has checked](../asking-before-the-key.md#python), which closes both.
+We found no option of gRPC that forbids that dial. Since 0.7.0 gRPC [trusts only the certificates that the client has checked](../replaced/asking-over-tls.md#python), which closes both.
 
 ## Cost
 

@@ -65,9 +65,7 @@ func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
 		labels := []string{"pool", pool, "inbox", b.GetInbox(), "block", strconv.Itoa(block)}
 		sink.Gauge("block_backlog_events", "The events of its partition that a block has yet to handle.", float64(b.GetEvents()), labels...)
 		sink.Gauge("block_backlog_seconds", "The age of the oldest of them.", float64(b.GetAgeMs())/1000, labels...)
-		if b.GetTrimmed() > 0 {
-			sink.Gauge("block_trimmed_events", "Events that were trimmed before a block had handled them.", float64(b.GetTrimmed()), labels...)
-		}
+		sink.Gauge("block_trimmed_events", "Events that were trimmed before a block had handled them.", float64(b.GetTrimmed()), labels...)
 	}
 	for share, lag := range lags {
 		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", float64(lag)/1000, "pool", pool, "share", strconv.Itoa(share))

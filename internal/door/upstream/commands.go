@@ -33,6 +33,7 @@ const (
 type CommandQueue struct {
 	upstream *Upstream
 	kind     wire.Kind
+	renews   bool // it is part of a RenewalQueue
 
 	// next is called with the lock held after each answer, and sends what is then due.
 	next func()
@@ -180,9 +181,8 @@ func isPartial(b Bundle, results []byte) bool {
 // Answered implements Bundle. The first results free the entry's room, even if they are partial.
 func (b *commandBundle) Answered(responses []byte) (err error) {
 	q, u := b.queue, b.queue.upstream
-	renews := q == &u.Renewals.CommandQueue
 	if !b.answered.Swap(true) {
-		if renews {
+		if q.renews {
 			u.admission.noteAnswer(u.cfg.Clock.Now().Sub(b.sentAt))
 		}
 		q.mu.Lock()
@@ -198,7 +198,7 @@ func (b *commandBundle) Answered(responses []byte) (err error) {
 		}
 		if bytes.Equal(response, awaitsCommit) {
 			continue
-		} else if renews && u.admission.slower.Load() {
+		} else if q.renews && u.admission.slower.Load() {
 			response = putOff(response)
 		}
 		c.answer(response)

@@ -61,6 +61,7 @@ const (
 func newRenewalQueue(u *Upstream) *RenewalQueue {
 	q := &RenewalQueue{clock: clock.Steady(u.cfg.Clock), waiting: map[renewer]*command{}}
 	q.init(u, wire.KindRenewals, q.onAnswer)
+	q.renews = true
 	return q
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -142,6 +143,8 @@ func TestOddClocksShowAndEveryNamedMetricExists(t *testing.T) {
 	c.worker("true", 1)
 	check(t, c.client().Admin().PutGroup(deadline(t), driftproof.Group{Name: "billing", Shares: 1}))
 	check(t, c.client().Admin().PutPool(deadline(t), driftproof.Pool{Name: "partitioned", Shards: 1, Partitions: 1}))
+	check(t, c.client().Admin().PutInbox(deadline(t), driftproof.Inbox{Name: "in", Partitions: 1}))
+	check(t, c.client().Admin().Seek(deadline(t), "partitioned/block/0", driftproof.SeekOptions{Cursor: []byte("0" + inbox.SuffixOf("in"))}))
 	var samples map[string]float64
 	eventually(t, func() (err error) {
 		samples = c.scrape(n)
