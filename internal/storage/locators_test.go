@@ -343,6 +343,7 @@ func TestAReadFetchesItsRunsSideBySideAndEndsItsPageInTime(t *testing.T) {
 func TestAFeedOfASlowArchiveEndsItsPagesInTime(t *testing.T) {
 	t.Parallel()
 	o := newOldSet(t, 1000, 1500)
+	o.set.node.archive.Forget()
 	slow := o.archiver.ObjectName(o.runs()[0].Info)
 	o.bucket.beforeGet.Store(new(func(name string) {
 		if name == slow {

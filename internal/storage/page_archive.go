@@ -62,6 +62,7 @@ func (p *pager) fetchSmall(runs catalog.Runs) {
 	for _, r := range runs[:count] {
 		if r.Events > 0 { // or else the node has all of it
 			p.small.next = append(p.small.next, b.start(r, func(a *ahead) error {
+				a.object = p.archiver.Object(b.ctx, r.Info, true) // whose cache serves a group's other shares too
 				a.fetch([]byteRange{{0, r.Bytes}})
 				return b.useHandle(a, &a.recording)
 			}, func(*ahead, int) ([]byteRange, int) { return nil, 0 }))
