@@ -114,9 +114,10 @@ func TestAMadeUpPastIsLaidOutAsARealOne(t *testing.T) {
 func TestAMadeUpPastHasTheLargerRunsOfALongHistory(t *testing.T) {
 	t.Parallel()
 	// Eight batches fill a window, and four windows a run. They fill seven runs and a window, in the four seconds of the past.
+	// They stay on the disk, since a short wait for the archive would make their level depend on the machine's speed.
 	const batches, perBatch, size, runs = 232, 8, 4000, 7
 	settings := []string{"cluster.servers=1", "fault=[]", fmt.Sprint("traffic.group=", perBatch), fmt.Sprintf("traffic.payload={median=%d,p99=%[1]d,max=%[1]d}", size),
-		"history.bucket_delay=1ms", "history.archive_after=2s", "history.window_bytes=270000", "history.fan_in=2", "history.small_group=1"}
+		"history.bucket_delay=1ms", "history.archive_after=1h", "history.window_bytes=270000", "history.fan_in=2", "history.small_group=1"}
 	lived := startServers(t, load(t, "small.toml", settings...))
 	lease, err := lived.client.Acquire(t.Context(), "real")
 	must(t, err)
@@ -125,21 +126,21 @@ func TestAMadeUpPastHasTheLargerRunsOfALongHistory(t *testing.T) {
 		must(t, err)
 	}
 	madeUp := startServers(t, load(t, "small.toml", append(settings, "history.past=4s", fmt.Sprint("history.past_rate=", runs*32*perBatch/4))...))
-	must(t, lived.await(t.Context(), "the same newest objects in both", func(context.Context) (any, bool, error) {
-		got, want := newestObjects(madeUp), newestObjects(lived)
-		return fmt.Sprintf("the made-up past has %q, and the real one %q", got, want), len(got) == runs && len(want) >= runs && slices.Equal(got[:3], want[:3]), nil
+	must(t, lived.await(t.Context(), "the same merged runs in both", func(context.Context) (any, bool, error) {
+		got, want := mergedRuns(madeUp), mergedRuns(lived)
+		return fmt.Sprintf("the made-up past has %q, and the real one %q", got, want), len(got) == runs && len(want) >= 4 && slices.Equal(got[:len(want)], want), nil
 	}))
-	if newest := newestObjects(lived)[0]; !strings.Contains(newest, "level 2") {
-		t.Errorf("the newest object is %s", newest)
+	if first := mergedRuns(madeUp)[0]; !strings.Contains(first, "level 2") {
+		t.Errorf("the first is %s", first)
 	}
 }
 
-// newestObjects describes a cluster's archived runs, newest first.
-func newestObjects(h *host) (kinds []string) {
-	objects := h.bucket.Objects()
-	for _, key := range slices.Backward(slices.Sorted(maps.Keys(objects))) {
-		if _, name, _ := strings.Cut(key, "/"); strings.HasSuffix(name, ".run") {
-			kinds = append(kinds, number.ReplaceAllString(name, "N")+", "+past.Describe(key, objects[key]))
+// mergedRuns describes those on the disk of a cluster's first server.
+func mergedRuns(h *host) (kinds []string) {
+	files, _ := filepath.Glob(filepath.Join(h.own(serverRole)[0].dir, "runs", "*-L[1-9]-*.run")) // the pattern is sound
+	for _, file := range files {
+		if data, err := os.ReadFile(file); err == nil { // files come and go
+			kinds = append(kinds, number.ReplaceAllString(filepath.Base(file), "N")+", "+past.Describe(file, data))
 		}
 	}
 	return kinds

@@ -34,7 +34,7 @@ func TestOnlyAParcelsOwnScansPass(t *testing.T) {
 			t.Errorf("parcel %d has %d scans: %v", parcel, len(events), p.Check(parcel, events, 0))
 		}
 	}
-	if p.Check(0, nil, 0) == nil || p.Check(0, nil, time.Minute) != nil {
+	if p.Check(0, nil, p.at(1)-time.Second) == nil || p.Check(0, nil, p.at(1)) != nil {
 		t.Error("the oldest scan may be missing once it is as old as the rule, and no sooner")
 	}
 	changed := func(change func(*driftproof.Event)) []driftproof.Event {
