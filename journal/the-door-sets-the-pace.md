@@ -97,6 +97,9 @@ These are single runs with TLS on four cores of a busy machine, just before and 
 A surge took 2,000 workers from 20,000 events/s to 300,000 for 7 s. The p99 was 1,143 and 1,307 ms with 0.6.0, and 660 with the pace alone, though one run before the last change for hot shards had 1,585. Waits were calm 3 or 4 s after its end, and with the pace after 1 or 2 s. Clients of 0.6.0
 against the new doors had 1,315 ms and were calm after 3 s, so holding back their answers does no harm. We could not show that it helps them, and have no figure for gRPC.
 
+At the end we ran 0.6.0 in turn with the whole rebuilt client, on the same four cores. The calm load's p99 was 15.6 and 20.6 ms with 0.6.0, and 22.3 and 14.5 now. In the surge both had a p99 of about 770 ms.
+The hot shard's was 571 and 342, and waits were calm after 2 s and after 1. So at this size the two differ little. `surge`, `slow-nodes` and `harborline` have yet to run on a quiet machine with the pace alone.
+
 ## Appends that span datagrams
 
 An append of up to 8 KiB now goes in consecutive datagrams, which the door joins. With 2,000 workers and 10,000 events/s of about 1 KB, in two alternating pairs, an event cost the gateways
