@@ -73,7 +73,9 @@ func (a *app) transport(config driftproof.Config) (_ *http.Transport, err error)
 			return nil, err
 		}
 	}
-	if err := a.within(func(ctx context.Context) error { return access.LearnRevoked(ctx, a.clock, config.Addrs, !config.NoDiscovery) }); err != nil {
+	if err := a.within(func(ctx context.Context) error {
+		return access.LearnRevoked(ctx, a.clock, config.Addrs, !config.NoDiscovery)
+	}); err != nil {
 		return nil, err
 	}
 	return &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
