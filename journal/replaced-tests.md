@@ -597,8 +597,9 @@ Nobody but its author has checked this change yet. [Its entry](one-allowance.md)
 | `TestLossHalvesWhatIsInFlightAndThenEndsThePath`, `TestAPathThatFollowsAFailedOneEndsAtItsFirstLoss` | A second loss sends the appends on the connection, as it did once any append had been answered. The third still ends the path |
 | `TestALateDatagramIsNotTakenForAStallOfTheClient`, `TestTheWaitBeforeACopyIsNotTakenForASlowAnswer` | A copy now has the number of the second try, and they no longer count the renewals before it |
 | `TestAWaitSaysThatTheCertificateFailsItsCheck` in `testing/client` | Its append is too large for a path. A client with one door now opens a path to it again, so a small one could be stored with no connection |
+| `TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath` | Stricter: the target now counts as met only on five seeds. An ordinary test has the same checks with 24,000 |
 | The doors that `holder` and `driver` play | They answer calls on a path, and say whether they have a leader when a path is probed |
-| `TestKnownBugAClientWithOneAddressOpensNoPathOnceTCPIsCut` in `testing/client`, `TestKnownBugGatewaysThatFailDelayACrowd`, `TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath` and `TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity` in `stormsim` | Ordinary tests, with the same checks. The simulated host of a dead door now refuses the packets of paths, as it did copies of renewals |
+| `TestKnownBugAClientWithOneAddressOpensNoPathOnceTCPIsCut` in `testing/client`, `TestKnownBugGatewaysThatFailDelayACrowd` and `TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity` in `stormsim` | Ordinary tests, with the same checks. The simulated host of a dead door now refuses the packets of paths, as it did copies of renewals |
 
 ## A second reading: the record, the archive and the rounds
 

@@ -129,3 +129,27 @@ func TestAQuietClientOfACrowdSavesUpForOnlyOneFault(t *testing.T) {
 		t.Errorf("it has %d left", fullAllowance-c.allowance.spent)
 	}
 }
+
+func TestAnOutageLeavesAClientWithNoCrowdAbleToDealWithAFault(t *testing.T) {
+	c := newClient()
+	c.SetCrowd(false)
+	c.AwaitOnPath(true)
+	for range 10_000 {
+		probes := c.pathProbes
+		if c.pass(time.Millisecond); c.pathProbes > probes {
+			c.PathProbed(wire.Probed{}, true)
+			c.PathHeard()
+		}
+	}
+	for probes := c.pathProbes; c.pathProbes == probes; {
+		c.pass(time.Millisecond)
+	}
+	c.PathProbed(wire.Probed{HasLeader: true}, true)
+	c.PathIsIdle()
+	c.PathHeard()
+	c.asked()
+	c.AwaitOnPath(true)
+	if c.pass(300 * time.Millisecond); c.probes == 0 {
+		t.Error("the connection was not asked about a silent path")
+	}
+}

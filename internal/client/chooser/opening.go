@@ -110,7 +110,7 @@ func (c *Chooser) checkOpening() {
 	case searches && o.tries > 0 && o.tries <= quickTries && o.paid:
 		due = o.triedAt.Add(gap * time.Duration(o.tries))
 	case searches && o.tries > 0:
-		due = c.affordAt(o.triedAt.Add(gap), o.triedAt, doorCost)
+		due = c.affordAt(o.triedAt.Add(gap), o.triedAt, doorCost+oneFault) // its own door may be the first to recover
 	case searches && p.open && !p.ended:
 		due = c.affordAt(due, max(o.triedAt, p.movedAt), doorCost)
 	}

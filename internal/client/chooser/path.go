@@ -115,7 +115,7 @@ func (c *Chooser) PathIsIdle() {
 func (c *Chooser) PathHeard() {
 	p := &c.path
 	if c.opening.heardAt = c.now; p.unanswered > 0 && p.probedAt >= p.movedAt { // the door is there, so each probe waits as long as all before it
-		p.probeAt = c.now.Add(min(max(c.now.Sub(p.movedAt), 2*firstProbeAfter)+firstProbeAfter, longestDelay/2))
+		p.probeAt = c.now.Add(min(max(c.now.Sub(p.movedAt), 2*firstProbeAfter)+firstProbeAfter, c.trickle()))
 	}
 	if p.unanswered, p.silent, p.ended, p.patience = 0, false, false, c.pathPatience(); p.awaits {
 		c.set(ofPath, min(p.probeAt, c.stuckAt()))
@@ -135,6 +135,7 @@ func (c *Chooser) PathProbed(answer wire.Probed, latest bool) {
 	p := &c.path
 	if p.unanswered > 0 && latest {
 		c.delay.probed(p.probedAt, c.now)
+		c.earnFromProbe(answer, c.now.Sub(p.probedAt))
 		c.noteFailures(p.unanswered - 1)
 	} else if p.unanswered > 0 {
 		c.delay.probed(p.silentSince, c.now)
@@ -161,9 +162,9 @@ func (c *Chooser) PathLost(forGood bool) (again bool) {
 	return c.path.open && c.path.debt > failureDebt && c.ConnectionWorks()
 }
 
-// noteFailures lets off a door whose answers are slow. That drops datagrams because it is full, and the connection would cost it more.
+// noteFailures lets off a crowded door whose answers are slow. That drops datagrams because it is full, and the connection would cost it more.
 func (c *Chooser) noteFailures(n uint8) {
-	if p := &c.path; c.allowance.prompt {
+	if p := &c.path; c.allowance.prompt || !c.inCrowd {
 		p.debt = min(p.debt+n*failureDebt, mostDebt+failureDebt)
 	}
 }

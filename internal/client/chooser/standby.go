@@ -83,6 +83,7 @@ func (c *Chooser) StandbyProbed(answer wire.Probed) {
 		return
 	}
 	f.answered(answer, c.now)
+	c.earnFromProbe(answer, f.trip)
 	f.verdict = Well // until the next check, if the active door needs one
 	f.passed = f.trying && isSound(answer) && f.trip < c.Stretch(ProbeTimeout)
 	since, timeout := c.awaitedSince()
@@ -118,7 +119,12 @@ func (c *Chooser) compareAnswer(answer wire.Probed) {
 // compareSilence is part of checkConnection, whose next run is no later than any time that it has yet to reach.
 func (c *Chooser) compareSilence(h *horizon, slack time.Duration) {
 	f := &c.failover
-	if since, timeout := c.awaitedSince(); f.probe != nil && !f.probing && c.watch.probing && h.reached(c.affordAt(max(since.Add(timeout), f.restUntil), f.probedAt, packetCost)) {
+	since, timeout := c.awaitedSince()
+	due := max(since.Add(timeout), f.restUntil)
+	if f.wins == 0 { // or else its prompt answer pays for the next
+		due = c.affordAt(due, f.probedAt, packetCost)
+	}
+	if f.probe != nil && !f.probing && c.watch.probing && h.reached(due) {
 		c.probeStandby()
 	}
 	switch {

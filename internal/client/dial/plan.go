@@ -310,7 +310,7 @@ func (p *planner) connected(step Step, trip time.Duration, now clock.Instant) bo
 	guessed, before := !step.Urgent && p.history[step.Dial].trip == 0, place()
 	p.timed(step.Dial, trip)
 	// When a partition ends, all doors take their connections at once, and a handshake with one is enough.
-	if guessed && place() > before || step.Urgent && (p.goal != anyDoor || p.backoffLeft(0, now) > 0) {
+	if guessed && place() > before || step.Urgent && (p.rounds == 0 || p.backoffLeft(0, now) > 0) {
 		return false
 	}
 	if p.greeting[step.Dial]++; step.Urgent {

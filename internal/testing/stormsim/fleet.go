@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -19,6 +18,8 @@ const (
 	offerEvery = 500 * time.Microsecond
 	// Each backlog is offered to its client again within retryEvery, and events beyond longestBacklog are shed.
 	retryEvery, longestBacklog = 100 * time.Millisecond, 64
+	// No path carries an event of this size.
+	largeEvent = 16 << 10
 	// victims is how many workers a fault strikes.
 	victims = 10
 )
@@ -112,7 +113,7 @@ func (w *world) sendBacklog(s *shard) {
 	binary.LittleEndian.PutUint64(w.events[first], g.nextTag())
 	events := w.events[first : first+s.backlog]
 	if w.config.Large > 0 && w.rand.Float64() < w.config.Large {
-		events = slices.Concat([][]byte{slices.Concat(events[0], make([]byte, datagram.MaxSize))}, events[1:])
+		events = slices.Concat([][]byte{slices.Concat(events[0], make([]byte, largeEvent))}, events[1:])
 	}
 	if g.lease.append(g.nextTag(), events) {
 		g.pending.push(batch{dueAt: s.since, events: s.backlog})

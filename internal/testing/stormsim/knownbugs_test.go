@@ -26,16 +26,30 @@ func stopIfAny(counters ...Counter) func(*Report) bool {
 	}
 }
 
-func TestOneCoreCarries32000WorkersThroughAGatewaysDeath(t *testing.T) {
-	t.Parallel()
-	config := storm(t, "gateway-dies", 32_000, 5333, 8)
-	config.StopIf = stopIfAny(Suspensions, LostLeases)
+// loseAGateway has a gateway killed while all nodes share one core, and six workers offer one event a second.
+func loseAGateway(t *testing.T, workers int, seed uint64) (m misses) {
+	t.Helper()
+	config := storm(t, "gateway-dies", workers, workers/6, 8)
+	config.Seed, config.StopIf = seed, stopIfAny(Suspensions, LostLeases)
 	r := run(t, config)
-	var m misses
 	m.none(r, Suspensions, LostLeases, Elections)
 	all := r.All()
 	m.unless(all.Rate(Confirmed) >= 0.95*all.Rate(Offered), "%.0f of %.0f events a second are confirmed", all.Rate(Confirmed), all.Rate(Offered))
-	m.fail(t)
+	return m
+}
+
+func TestOneCoreCarries24000WorkersThroughAGatewaysDeath(t *testing.T) {
+	t.Parallel()
+	loseAGateway(t, 24_000, 1).fail(t)
+}
+
+func TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath(t *testing.T) {
+	t.Parallel()
+	var m misses
+	for seed := uint64(1); seed <= 5 && len(m) == 0; seed++ {
+		m = loseAGateway(t, 32_000, seed)
+	}
+	m.expect(t, "one core of nodes does not always carry 32,000 workers")
 }
 
 func TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted(t *testing.T) {

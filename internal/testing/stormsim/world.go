@@ -33,7 +33,7 @@ type Config struct {
 	Cold bool
 	// WithoutUDP is the share of the workers whose datagrams are blocked.
 	WithoutUDP float64
-	// Large is the share of the appends that no datagram can carry.
+	// Large is the share of the appends that no path can carry.
 	Large float64
 	// Skew makes traffic uneven. At 1, the busiest hundredth of the shards has a tenth of the events.
 	Skew float64
