@@ -546,6 +546,8 @@ Nobody but its author has checked this change yet.
 | Test | Now |
 | --- | --- |
 | The simulation's `checkKept`, by which a whole run leaves a sound disk only for one file that covers it | It may also leave for indexes that lead from its start to its end, digest by digest. That is [a new step of the product](a-year-of-objects.md), and the seeds 5004, 5056 and 5063 failed by the old rule. An index could already leave for whole runs in that way |
+| `TestOnlyAParcelsOwnScansPass`, which took a run of the past to be shorter than a minute | It takes the run's own length, and checks to the second |
+| `testArchiving`, which counted every object but the claim as a run | It leaves out locators too, which a slow store gives time for |
 
 ## The door sets the pace
 
