@@ -58,6 +58,7 @@ The last column marks each entry whose design has been replaced since.
 | [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
 | [backlog](backlog.md) | How far a block is behind its inbox, with no new format | |
 | [worker-state](worker-state.md) | Snapshots of a block's state, with no change to the servers | |
+| [admission](admission.md) | New workers wait once renewals fill the nodes, and a leader that is only busy stays | |
 | [export](export.md) | Copying a group to Kafka, and to Parquet files exactly once | |
 | [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |
 | [taken-events](taken-events.md) | One rule for closing, the order of waiting calls and repeats, in all four clients | |
