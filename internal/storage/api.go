@@ -191,6 +191,7 @@ type Checkpoint struct {
 	// Archived is the ledger's list of runs.
 	Archived []string
 	// Within, if it has two service times in milliseconds, leaves out the archived runs that do not reach in between them.
+	// A third number is the end as a time label, which is later if service time has stood still since. The runs up to that count too.
 	Within []int64
 	// Stream returns a stream's latest token and first kept number, or zeros if it did not exist.
 	Stream func(wire.ShardID) (token wire.Token, first wire.Seq)

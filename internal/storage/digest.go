@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,10 +23,12 @@ func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 	archived := archiver.Counting(at.Archived)
 	d := digester{ctx: ctx, at: at, Digest: Digest{Archived: archived.Reach(catalog.Origin)}}
 	objects := run.Extent{After: catalog.Origin, Through: math.MaxUint64}
-	if d.after = catalog.Origin; len(at.Within) == 2 {
+	if d.after = catalog.Origin; len(at.Within) >= 2 {
 		var err error
 		if objects, err = s.stretchWithin(ctx, at.Within[0], at.Within[1]); err != nil {
 			return Digest{}, err
+		} else if len(at.Within) > 2 {
+			objects.Through = s.pastLabel(ctx, objects.Through, at.Within[2])
 		}
 		d.after = d.Archived // the ranges that ended before that are in the objects, which all nodes share
 	}
@@ -78,6 +81,31 @@ func (s *set) stretchWithin(ctx context.Context, from, until int64) (within run.
 		return err
 	})
 	return within, err
+}
+
+// pastLabel moves a log index on past the runs whose events may have a time label up to some time. A run that cannot tell counts as one.
+func (s *set) pastLabel(ctx context.Context, index uint64, unixMilli int64) uint64 {
+	runs := slices.DeleteFunc(slices.Clone(s.runs().From(index)), func(r catalog.Run) bool { return r.Events == 0 })
+	isLater := func(i int) bool {
+		spans, err := s.seek(ctx, runs[i], 0, 0)
+		if err != nil {
+			return false
+		}
+		defer spans.Close()
+		for spans.Next() {
+			if !spans.Span().Trimmed {
+				events, err := spans.Events()
+				return err == nil && events[0].UnixMilli > unixMilli
+			}
+		}
+		return false
+	}
+	if len(runs) == 0 {
+		return index
+	} else if isLater(0) {
+		return runs[0].Through // its other events may be earlier
+	}
+	return runs[min(sort.Search(len(runs), isLater), len(runs)-1)].Through
 }
 
 // checkObjects opens the object of each archived run in a stretch, and reads this node's share of them through. That may take hours,

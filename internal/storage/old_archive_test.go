@@ -195,3 +195,27 @@ func TestANewDiskTakesTheOldArchivedRunsFromTheLedger(t *testing.T) {
 	n.apply()
 	n.check()
 }
+
+// Service time stands still in an outage, so earlier events seem younger than their labels say.
+func TestAVerificationUntilATimeReadsTheObjectsFromBeforeAnOutage(t *testing.T) {
+	t.Parallel()
+	n, bucket, r := withManyObjects(t, 20)
+	n.until("it has opened them", func() bool { return n.report().GetComplete() >= n.sealed })
+	early, err := n.header(n.runs()[5])
+	must(t, err)
+	spans, err := n.seek(t.Context(), n.runs()[9], 0, 0)
+	must(t, err)
+	defer spans.Close()
+	spans.Next()
+	events, err := spans.Events()
+	must(t, err)
+	must(t, bucket.Delete(t.Context(), n.archiver.ObjectName(n.runs()[9].Info)))
+	n.node.archive.Forget()
+	for label, fails := range map[int64]bool{events[0].UnixMilli: true, 0: false} {
+		_, err = n.remote.Set(0).Digest(t.Context(), n.latest(), Checkpoint{Index: n.sealed, Archived: r.runs, Within: []int64{0, early.EndMilli, label},
+			Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
+		if (err != nil) != fails {
+			t.Errorf("until the label %d, it gave %v", label, err)
+		}
+	}
+}

@@ -59,7 +59,7 @@ func (r *Replica) beginVerification(ages *pb.AgeRange) {
 	for i, src := range sources {
 		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: controller.ArchivedRuns(r.machine, src.Set), Stream: streams.Of}
 		if now := r.machine.ServiceTime().Milliseconds(); ages != nil {
-			checkpoints[i].Within = []int64{now - max(ages.GetOldestMs(), 0), now - max(ages.GetYoungestMs(), 0)}
+			checkpoints[i].Within = []int64{now - max(ages.GetOldestMs(), 0), now - max(ages.GetYoungestMs(), 0), r.cfg.Clock.Wall().UnixMilli() - ages.GetYoungestMs()}
 		}
 	}
 	context.AfterFunc(ctx, release) // even if the task hangs on the disk
