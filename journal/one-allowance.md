@@ -30,6 +30,7 @@ The figures are from the simulation, with all nodes on one core, six workers for
 | No copies of renewals, since a path can move | 600 healthy leases were lost in one collapse: a door opens no path while its leader is late. So copies stay, as the second way of a late renewal |
 | Renewals on the path for every client | Two stories of `nodesim` failed, whose network loses a sixth of the datagrams and holds a third for up to 3 s. A lease of 1 s was suspended. And a takeover took 14 s, we infer because a dead worker's last renewal came late. So only a crowd renews there by choice, and only leases of over 3 s. In a crowd that cost remains |
 | Counting the silence of a search from its first try, and not from the last datagram | Quiet clients of a dead door had dialled at once, 6,000 of them. With that, 16 of 16 seeds held at 30,000 and 32,000 |
+| An allowance that an outage drains like any other wait | After a reboot of all servers, an append on a lossy path took up to 3.8 s. So outside a crowd, a door's prompt word that it has no leader leaves enough for one fault |
 | Taking the time of a path's opening for its door's distance | In real runs a fleet's start made that 400 ms, and a silent door was left after 1.1 s. The simulation's fleet starts with cores to spare, so it did not show this |
 
 ## What each part gains
@@ -60,9 +61,12 @@ packets from 50,000 to 61,000 a second to 32,000 to 35,000, and did not end it.
 | A gateway's death under 12,000 workers without UDP | 128,000 to 155,000 dials, and two thirds confirmed | 12,000 to 16,000 dials, and all confirmed. About 300 were suspended, and three of five seeds lost 8 leases |
 | `doors-fail`, real, 4,200 workers on four busy cores, one run | 0.65 s with 2,600 | 0.54 s |
 | `zone-returns`, real, 3,000 workers, two runs | Not run | Healthy waits of 0.73 and 0.71 s, and takeovers within 11.4 s. 13 and 18 sessions were suspended; those that we traced were new ones of returning workers, whose processes had stalled |
+| `leader-dies`, `doors-short` and `paused-holders`, real, 3,000 workers, shortened, one run each | Not run | No lease lost or suspended. The longest healthy waits were 0.48, 2.5 and 0.05 s, and takeovers took up to 11.3 s. In `doors-short` the fleet's own processes lagged by 1.9 s |
 
 Without UDP, the second failure finds clients whose standby is not made yet, and their dials are spread over 2.5 s. A quarter of that spread gave 1.75 s, with the
 gateways' cores full, so we kept it. The full sizes were not run.
 
 Gone are the five judgements of overload, the blame of a path, the timers of copies and of side renewals, and the standby of a busy or slow client with
-datagrams. The constants of failover and renewal went only from 50 to 49, and a renewal still has five routes. The door keeps `shed.go` and the relay, which other clients need.
+datagrams. `holder.Core` went from 161 methods to 106, with the sender's rebuild. But the code is not smaller: failover and renewal had 1,728 lines
+and 50 constants, and have 2,193 and 51. A renewal still has five routes. The door keeps `shed.go` and the relay, which other clients need.
+The connection's watch is still much as it was, beside the path's. One watch for both is the next thing to try.

@@ -42,6 +42,7 @@ connections that are within the share B, so that one client's flood does not shu
 | One session's renewals in that queue | one from a connection, one datagram, and one that another door has relayed | the earlier one is answered unavailable |
 | A door's unanswered entries of renewals | 128 KiB, and 16 unless they are full | renewals wait in that queue |
 | Datagrams | 1,200 bytes each, in a socket buffer of 4 MiB or `net.core.rmem_max`. None is taken while the leader has answered no renewal for 2 s | dropped; the client tries another door |
+| Sessions whose notices go to one path | 32 | the oldest gets them only on its connection, or with its next confirmation |
 | Requests on a path that wait for an earlier one | 32 for each of 256 paths, for 15 ms | taken as they come |
 | The Go client's datagrams that wait for one socket | 65,536 | dropped, and sent again |
 | An administrative command that waits for the door to take its stamp | 2 KiB | invalid |
