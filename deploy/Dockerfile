@@ -6,7 +6,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION=""
-RUN CGO_ENABLED=0 go build -trimpath -o /driftproof \
+RUN CGO_ENABLED=0 go build -trimpath -pgo cmd/driftproof/release.pgo -o /driftproof \
     -ldflags "-s -w -X github.com/driftproof/driftproof/internal/version.release=$VERSION" ./cmd/driftproof
 
 FROM gcr.io/distroless/static-debian12:nonroot

@@ -16,7 +16,7 @@ mkdir -p dist
 for arch in amd64 arm64; do
 	name=driftproof-$version-linux-$arch
 	mkdir "$stage/$name"
-	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -o "$stage/$name/" \
+	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -pgo cmd/driftproof/release.pgo -o "$stage/$name/" \
 		-ldflags "-s -w -X github.com/driftproof/driftproof/internal/version.release=$version" ./cmd/driftproof
 	cp -R LICENSE README.md CHANGELOG.md docs deploy "$stage/$name/"
 	# Keys may lie among those files, as prometheus.key does.
