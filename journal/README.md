@@ -77,6 +77,8 @@ The last column marks each entry whose design has been replaced since.
 | [consensus-core](consensus-core.md) | A Raft core that never touches the disk | |
 | [spacing-rounds](spacing-rounds.md) | One round of Raft a millisecond, and the servers' CPU and tail | |
 | [lone-append](lone-append.md) | Tracing one append through its wake-ups, and answering before telling of the commit | |
+| [one-rule-for-rounds](one-rule-for-rounds.md) | Where an append waits at full size, and five designs for the leader's rounds | |
+| [threads](threads.md) | Threads that follow a node's load | |
 | [servers-tail](servers-tail.md) | An append's stages in the servers, and three loops in which a delay made work | |
 | [consensus-parts](consensus-parts.md) | Splitting that core by job | |
 | [elections](elections.md) | Elections, handover and timers | |

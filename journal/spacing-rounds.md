@@ -1,5 +1,7 @@
 # One round a millisecond
 
+[One rule](one-rule-for-rounds.md) has since replaced the streaks and doubts.
+
 ## Problem
 
 A round is one proposal of the leader, with its messages, syncs and applies. The leader began one for each bundle, so rounds ran as often as
