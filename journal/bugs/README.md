@@ -202,6 +202,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **One thing waited for another**
 
+- [An idle worker in a crowd lost its lease when its datagrams stopped counting](idle-worker-in-a-crowd-loses-its-lease-when-datagrams-stop.md)
 - [With no leader, an `AppendStream`'s requests waited out each other](append-stream-waits-ten-seconds-for-each-request.md)
 - [A connected worker lost its lease behind two minutes of its own appends](busy-worker-loses-its-lease-after-two-minutes.md)
 - [One redial that reached a hung gateway cost a client its leases](one-redial-through-a-load-balancer-costs-all-leases.md)

@@ -69,7 +69,7 @@ func (c *Chooser) earnFromProbe(answer wire.Probed, took time.Duration) {
 
 // AnsweredElsewhere takes another door's answer to what was sent at that time.
 func (c *Chooser) AnsweredElsewhere(sentAt clock.Instant) {
-	c.opening.heardAt = c.now
+	c.opening.heardAt, c.opening.packetAt = c.now, c.now
 	c.earn(sentAt)
 }
 

@@ -158,10 +158,12 @@ func (c *Chooser) IsExpiring() bool { return c.expiry.at != 0 && c.now >= c.expi
 // Expiring returns the lease time of such a session, if the client should dial often enough to reach a door well within that time.
 // It is 0 for a crowd that can search by datagram.
 func (c *Chooser) Expiring() time.Duration {
-	if !c.IsExpiring() || c.searchesByDatagram() {
+	if !c.IsExpiring() || c.inCrowd && c.opening.proven {
 		return 0
 	}
 	return c.expiry.lease
 }
 
-func (c *Chooser) searchesByDatagram() bool { return c.inCrowd && c.opening.proven }
+func (c *Chooser) searchesByDatagram() bool {
+	return c.inCrowd && c.opening.proven && !c.hearsNoDatagram()
+}

@@ -28,6 +28,7 @@ type opening struct {
 	own            bool          // the latest try was at the connection's door
 	paid           bool          // the allowance had enough for the first, which covers quickTries more
 	heardAt        clock.Instant // of the latest datagram from any door, or of the first try
+	packetAt       clock.Instant // likewise, but a search does not begin it anew
 	triedAt        clock.Instant
 
 	backoff      time.Duration
@@ -189,7 +190,7 @@ func (c *Chooser) PathOpened(own bool) {
 	}
 	c.PathIsIdle()
 	*p = path{open: true, own: own, rerouted: rerouted, usedAt: p.usedAt, debt: debt, trip: c.now.Sub(o.triedAt)}
-	o.tries, o.proven, o.failed = 0, true, false
+	o.tries, o.proven, o.failed, o.packetAt = 0, true, false, c.now
 	c.reviewPath()
 }
 
@@ -209,7 +210,14 @@ func (c *Chooser) PathsSuffice() bool {
 	if p.open && !p.silent && !p.ended { // datagrams may still reach only doors that are of no use
 		found = o.tries <= 2*quickTries || !c.IsExpiring() || c.delay.is >= trickle
 	}
-	return o.proven && found && c.Expiring() == 0 && (p.debt <= mostDebt || p.silent)
+	return o.proven && found && !c.hearsNoDatagram() && c.Expiring() == 0 && (p.debt <= mostDebt || p.silent)
+}
+
+// hearsNoDatagram reports whether a session is short of time, and no door has sent anything since about its renewal was due. UDP may
+// be blocked, and a search that is paid from the allowance would find that out only after the lease has ended.
+func (c *Chooser) hearsNoDatagram() bool {
+	e := &c.expiry
+	return e.at != 0 && c.now >= e.at.Add(min(2*c.delay.is, e.lease/5)) && c.opening.packetAt < e.at.Add(-e.lease/4)
 }
 
 // HasLeftConnection reports whether the path has moved away from a door that has failed. The host should then take any other connection.

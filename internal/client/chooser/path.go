@@ -114,7 +114,7 @@ func (c *Chooser) PathIsIdle() {
 // PathHeard follows each reply on the path, after the calls that say what was in it.
 func (c *Chooser) PathHeard() {
 	p := &c.path
-	if c.opening.heardAt = c.now; p.unanswered > 0 && p.probedAt >= p.movedAt { // the door is there, so each probe waits as long as all before it
+	if c.opening.heardAt, c.opening.packetAt = c.now, c.now; p.unanswered > 0 && p.probedAt >= p.movedAt { // the door is there, so each probe waits as long as all before it
 		p.probeAt = c.now.Add(min(max(c.now.Sub(p.movedAt), 2*firstProbeAfter)+firstProbeAfter, c.trickle()))
 	}
 	if p.unanswered, p.silent, p.ended, p.patience = 0, false, false, c.pathPatience(); p.awaits {

@@ -37,9 +37,11 @@ func (d *Driver) onExchanged(pass *pb.Pass) {
 func (d *Driver) onNotice(revoked []uint64, stranded bool) {
 	d.Lock()
 	defer d.Unlock()
-	if d.connection.datagrams.Outdated() {
-		d.cfg.Finder.Suspect(revoked)
-		d.doors.needsPass = d.doors.needsPass || stranded
+	if !d.connection.datagrams.Outdated() {
+		return
+	}
+	if d.cfg.Finder.Suspect(revoked); stranded {
+		d.doors.lackPass()
 	}
 }
 

@@ -216,6 +216,15 @@ func (o *Doors) heed(w *pb.Welcome) {
 	o.judge.SetCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
 }
 
+// lackPass follows a notice that the pass is outdated, if only a connection can bring another. The door that sent it hears a leader.
+// So one that does not is left at once, as a revoked one must be.
+func (o *Doors) lackPass() {
+	if o.needsPass = true; o.active != nil && o.judge.DoorMissesLeader() {
+		o.drop(o.active, dial.Stuck)
+		o.judge.ReplacePath()
+	}
+}
+
 // Lose gives up either connection for having failed.
 func (o *Doors) Lose(conn *dial.Conn) { o.drop(conn, dial.Ended) }
 

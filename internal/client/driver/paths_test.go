@@ -62,7 +62,7 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 				continue
 			}
 			path, reply, _ = o.Accept(datagram.NewKey(), 0)
-		} else if p.barred.Load() {
+		} else if p.barred.Load() && d.condition == well {
 			reply = datagram.Notice(p.ticket, nil, 0)
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
 			if request.IsPiece() {

@@ -1,0 +1,85 @@
+package driver
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/datagram"
+)
+
+// lapse returns for how long a session is left without a confirmation beyond its hold, in the next minute.
+func (c *cluster) lapse() (longest time.Duration) {
+	var lapsed time.Duration
+	for range 600 {
+		time.Sleep(100 * time.Millisecond)
+		c.client.Lock()
+		if lapsed += 100 * time.Millisecond; c.client.Core.Sessions()[0].Remaining() > 0 {
+			lapsed = 0
+		}
+		c.client.Unlock()
+		longest = max(longest, lapsed)
+	}
+	return longest
+}
+
+// A crowd renews by datagram, and an idle worker has nothing else to notice a fault by.
+func TestAnIdleWorkerInACrowdKeepsItsLeaseWhenDatagramsStopCounting(t *testing.T) {
+	block := func(p *ports) { p.blocked.Store(true) }
+	bar := func(p *ports) {
+		p.Learn(datagram.NewSecretOf(1), true)
+		p.barred.Store(true)
+	}
+	for name, f := range map[string]struct {
+		door  condition
+		after time.Duration
+		then  func(*ports)
+	}{
+		"UDP is blocked":                              {well, 0, block},
+		"its door dies, and UDP is blocked":           {killed, 0, block},
+		"its door dies, and later UDP is blocked":     {killed, 5 * time.Second, block},
+		"its door is paused, and UDP is blocked":      {paused, 0, block},
+		"its door dies, and a node is revoked":        {killed, 5 * time.Second, bar},
+		"its door is paused, and a node is revoked":   {paused, time.Second, bar},
+		"its door is cut off, and UDP is blocked":     {cutOff, 0, block},
+		"its door is unreachable, and UDP is blocked": {unreachable, 0, block},
+		"its door is revoked, and goes on running":    {cutOff, time.Second, bar},
+	} {
+		for _, spread := range []time.Duration{2 * time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint(name, " with a spread of ", spread), func(t *testing.T) {
+				var lapses []time.Duration
+				repeat(t, 40, 3, 3, func(c *cluster) {
+					c.spread = spread
+					p := c.startWithDatagrams()
+					time.Sleep(2*lease + rand.N(lease))
+					c.set(f.door, c.door())
+					time.Sleep(f.after)
+					f.then(p)
+					if lapse := c.lapse(); lapse > 0 {
+						lapses = append(lapses, lapse)
+					}
+				})
+				if len(lapses) > 0 {
+					t.Errorf("%d sessions were suspended, for %v", len(lapses), lapses)
+				}
+			})
+		}
+	}
+}
+
+// Only answers wear down a client's patience, so that must not be what ends its wait.
+func TestAPatientWorkerInACrowdDialsWhenItsDoorDiesAndUDPIsBlocked(t *testing.T) {
+	repeat(t, 40, 3, 3, func(c *cluster) {
+		c.spread = 2 * time.Second
+		p := c.startWithDatagrams()
+		time.Sleep(2*lease + rand.N(lease))
+		c.client.Lock()
+		c.client.Core.Doors().LateTimer(time.Second / 2)
+		c.client.Unlock()
+		p.blocked.Store(true)
+		c.set([]condition{killed, paused}[rand.N(2)], c.door())
+		lapse := c.lapse()
+		c.want(lapse < lease/5, "it was suspended for %v, and the service would have ended its session", lapse)
+	})
+}
