@@ -409,7 +409,7 @@ once another has taken that id and so can overtake it. An id that only one proce
 
 ## One of two addresses is paused
 
-`NoKeyIsSentBeforeTheRevocationsAreKnown` demanded that a client start with a sound address and a paused one. [That was the hole](asking-before-the-key.md#the-fallback-that-we-deleted), so the rule now demands that a client wait there.
+`NoKeyIsSentBeforeTheRevocationsAreKnown` demanded that a client start with a sound address and a paused one. [That was the hole](replaced/asking-over-tls.md#the-fallback-that-we-deleted), so the rule now demands that a client wait there.
 It must still start with one of two absent, and with one of three or four paused. [The last reading](#a-reading-of-the-last-fixes) covers this change.
 
 ## A second reading of all changes since daddc1d4
@@ -622,3 +622,6 @@ Someone who wrote none of them compared each test that changed with the record, 
 | `TestApplyIsOverloadedOnlyWhileItHardlyRests` | It went with the code that it tested |
 | The lab's made-up past | Stricter, since it compares the levels of runs and cuts too |
 | The older tests of the archive in `server` | Unchanged, but they run with every index on the disk. With all evicted, [several failed](bugs/evicted-indexes-bring-three-stalls-back.md) |
+
+That reader also changed the simulation, which nobody else has checked. When `set accept-loss` refuses an object that "cannot be shown to be of this history", the operator now moves it away, as the
+message asks. The run fails if another object follows on from that one. Seeds 95 and 6054 had each waited there once, but did not come to it again in 32 runs, so the step itself is untried.
