@@ -625,3 +625,13 @@ Someone who wrote none of them compared each test that changed with the record, 
 
 That reader also changed the simulation, which nobody else has checked. When `set accept-loss` refuses an object that "cannot be shown to be of this history", the operator now moves it away, as the
 message asks. The run fails if another object follows on from that one. Seeds 95 and 6054 had each waited there once, but did not come to it again in 32 runs, so the step itself is untried.
+
+## One rule for rounds
+
+| Test | Now |
+| --- | --- |
+| `TestASteadyLoadSharesRoundsWhichCarryTheCommits` | `TestSlowCommitsHaveOneRoundInEachGap` has its bounds, and `TestASteadyLoadHasOneRoundForEachCommitWhichTheNextRoundCarries` covers quick commits. Neither counts the empty append with which Raft follows a heartbeat |
+| `TestALoadThatStuttersStaysSpaced` | The same bound, with syncs as long as the gap, since quicker commits are no longer held |
+| `TestFollowersHearOfTheLastCommitWhenTheLoadPauses` | Weaker. It allows three gaps from the commit, and not two and 2 ms from the pause. `TestAFollowerThatReadsHearsOfTheLastCommitAtOnce` is new |
+| `TestACallerWhoWaitsForEachAnswerIsSeldomHeld` | `TestACallerWhoWaitsForEachAnswerIsNeverHeld` |
+| The replica's `betweenBatches` | It still runs in the goroutine that applies, but between two jobs |
