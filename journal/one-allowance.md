@@ -30,7 +30,7 @@ The figures are from the simulation, with all nodes on one core, six workers for
 | No copies of renewals, since a path can move | 600 healthy leases were lost in one collapse: a door opens no path while its leader is late. So copies stay, as the second way of a late renewal |
 | Renewals on the path for every client | Two stories of `nodesim` failed, whose network loses a sixth of the datagrams and holds a third for up to 3 s. A lease of 1 s was suspended. And a takeover took 14 s, we infer because a dead worker's last renewal came late. So only a crowd renews there by choice, and only leases of over 3 s. In a crowd that cost remains |
 | Counting the silence of a search from its first try, and not from the last datagram | Quiet clients of a dead door had dialled at once, 6,000 of them. With that, 16 of 16 seeds held at 30,000 and 32,000 |
-| An allowance that an outage drains like any other wait | After a reboot of all servers, an append on a lossy path took up to 3.8 s. So outside a crowd, a door's prompt word that it has no leader leaves enough for one fault |
+| An allowance that an outage drains like any other wait | After a reboot of all servers, an append on a lossy path took up to 3.8 s. A refill at each word that there was no leader left one run in seven over 2 s. So outside a crowd, the probes about a path do not wait for the allowance |
 | Taking the time of a path's opening for its door's distance | In real runs a fleet's start made that 400 ms, and a silent door was left after 1.1 s. The simulation's fleet starts with cores to spare, so it did not show this |
 
 ## What each part gains

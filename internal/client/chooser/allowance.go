@@ -3,7 +3,6 @@ package chooser
 import (
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -56,14 +55,6 @@ func (c *Chooser) earn(sentAt clock.Instant) {
 	} else if c.inCrowd && sentAt >= max(a.slowAt, c.delay.outageAt) { // one delay holds up many
 		a.slowAt = c.now
 		c.drain(uint8(min((took-c.delay.distance)/ProbeTimeout, fullAllowance)))
-	}
-}
-
-// earnFromProbe takes a door's own answer. If that is prompt, and it has lately had no leader, the client has waited for an outage and not
-// for a queue. Outside a crowd, the end of one must find it able to deal with a fault.
-func (c *Chooser) earnFromProbe(answer wire.Probed, took time.Duration) {
-	if outage := !answer.HasLeader || c.now.Sub(c.delay.outageAt) < stuckAfter; outage && !c.inCrowd && took < c.delay.distance+promptly {
-		c.allowance.spent = min(c.allowance.spent, fullAllowance-oneFault-packetCost)
 	}
 }
 

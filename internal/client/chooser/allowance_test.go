@@ -153,3 +153,22 @@ func TestAnOutageLeavesAClientWithNoCrowdAbleToDealWithAFault(t *testing.T) {
 		t.Error("the connection was not asked about a silent path")
 	}
 }
+
+func TestAnIdleConnectionIsWellAgainOnceItsDoorIs(t *testing.T) {
+	c := newClient()
+	c.probe()
+	c.watchBy(c.now)
+	c.pass(0)
+	c.Probed(wire.Probed{HasLeader: true, LeaderIsLate: true})
+	for range 3 {
+		c.pass(5 * stuckAfter)
+		c.Probed(wire.Probed{HasLeader: true, LeaderIsLate: true})
+	}
+	for range 3 {
+		c.pass(stuckAfter)
+		c.Probed(wire.Probed{HasLeader: true})
+	}
+	if c.Door() != Well || c.watch.inDoubt() {
+		t.Errorf("its verdict is %d", c.Door())
+	}
+}

@@ -135,7 +135,6 @@ func (c *Chooser) Probed(answer wire.Probed) {
 		return
 	}
 	if c.Heard(); w.probing {
-		c.earnFromProbe(answer, c.now.Sub(w.probedAt))
 		if w.arrivedUpTo = w.probedAt; !c.path.rerouted { // or else the end of a long pause would pass for an overload
 			c.delay.probed(w.probedAt, c.now)
 		}
@@ -298,7 +297,7 @@ func (c *Chooser) checkConnection() {
 	case w.probing && (h.reached(silentAt) || h.reached(unreachableAt) && c.host.Unreachable()):
 		w.verdict = Silent
 	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= outageAfter-ProbeTimeout/2+slack,
-		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuck:
+		t.OverdueCalls+t.Appends > 0 && c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuck: // an idle connection shows no progress
 		w.verdict = CutOff
 	default:
 		w.verdict = Well

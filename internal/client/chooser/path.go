@@ -117,6 +117,9 @@ func (c *Chooser) PathHeard() {
 	if c.opening.heardAt, c.opening.packetAt = c.now, c.now; p.unanswered > 0 && p.probedAt >= p.movedAt { // the door is there, so each probe waits as long as all before it
 		p.probeAt = c.now.Add(min(max(c.now.Sub(p.movedAt), 2*firstProbeAfter)+firstProbeAfter, c.trickle()))
 	}
+	if p.asks && !c.inCrowd { // any answer at the end of an outage may be lost
+		p.probeAt = min(p.probeAt, c.now.Add(ProbeTimeout))
+	}
 	if p.unanswered, p.silent, p.ended, p.patience = 0, false, false, c.pathPatience(); p.awaits {
 		c.set(ofPath, min(p.probeAt, c.stuckAt()))
 	}
@@ -135,7 +138,6 @@ func (c *Chooser) PathProbed(answer wire.Probed, latest bool) {
 	p := &c.path
 	if p.unanswered > 0 && latest {
 		c.delay.probed(p.probedAt, c.now)
-		c.earnFromProbe(answer, c.now.Sub(p.probedAt))
 		c.noteFailures(p.unanswered - 1)
 	} else if p.unanswered > 0 {
 		c.delay.probed(p.silentSince, c.now)
@@ -180,7 +182,7 @@ func (c *Chooser) checkPath(lateBy time.Duration) {
 		p.silent, p.probeAt = true, c.now.Add(c.trickle()/2)
 	}
 	p.stuck = p.stuck || h.reached(c.stuckAt())
-	if h.reached(c.affordAt(p.probeAt, max(p.movedAt, p.probedAt), packetCost+doorCost)) {
+	if h.reached(c.affordProbeAt(p.probeAt, p.probedAt)) {
 		c.probePath()
 		h.next = min(h.next, p.probeAt)
 	}
@@ -190,6 +192,15 @@ func (c *Chooser) checkPath(lateBy time.Duration) {
 	if c.askConnection(&h); p.awaits {
 		c.set(ofPath, h.next)
 	}
+}
+
+// affordProbeAt keeps enough for another door. Outside a crowd, only their own pauses space these probes: they cannot fill a door,
+// and an outage must not leave a lost datagram waiting for the trickle.
+func (c *Chooser) affordProbeAt(due, lastAt clock.Instant) clock.Instant {
+	if !c.inCrowd {
+		return due
+	}
+	return c.affordAt(due, max(lastAt, c.path.movedAt), packetCost+doorCost)
 }
 
 // stuckAt returns when a door that answers only probes counts as silent.
@@ -221,14 +232,14 @@ func (c *Chooser) askConnection(h *horizon) {
 		if h.reached(w.arrivedUpTo.Add(max(2*w.trip, reprobeAfter/2))) && h.reached(doubtAt) {
 			c.leavePath()
 		}
-	case !w.probing && h.reached(c.affordAt(max(doubtAt, w.probedAt.Add(ProbeTimeout)), max(w.probedAt, p.movedAt), packetCost+doorCost)):
+	case !w.probing && h.reached(c.affordProbeAt(max(doubtAt, w.probedAt.Add(ProbeTimeout)), w.probedAt)):
 		c.probe()
 		c.watchBy(c.now)
 	}
 }
 
 func (c *Chooser) leavePathIfLossy() {
-	if c.path.open && c.path.debt > mostDebt && !c.connectionFailed() {
+	if p := &c.path; p.open && p.debt > mostDebt && (!c.connectionFailed() || p.own && c.Door() != Silent) {
 		c.leavePath()
 	}
 }

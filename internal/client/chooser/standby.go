@@ -83,7 +83,6 @@ func (c *Chooser) StandbyProbed(answer wire.Probed) {
 		return
 	}
 	f.answered(answer, c.now)
-	c.earnFromProbe(answer, f.trip)
 	f.verdict = Well // until the next check, if the active door needs one
 	f.passed = f.trying && isSound(answer) && f.trip < c.Stretch(ProbeTimeout)
 	since, timeout := c.awaitedSince()
