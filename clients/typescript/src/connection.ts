@@ -23,9 +23,9 @@ export type Service = Client<typeof Driftproof>;
 // HTTP/2's default of 64 KiB would make a page of events cost 16 round trips.
 const RECEIVE_WINDOW = 8 << 20;
 // A connection that brings no byte for this long is pinged, and after as long again it is closed. A slow one is kept.
-const QUIET_MS = 5000;
-const HANDSHAKE_LIMIT_MS = 20_000;
-const IDLE_MS = 60_000;
+export const QUIET_MS = 5000;
+export const HANDSHAKE_LIMIT_MS = 20_000;
+export const IDLE_MS = 60_000;
 const SPARE_GAP_GROWTH = 1.5;
 
 /**

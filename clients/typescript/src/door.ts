@@ -1,5 +1,6 @@
 import type { LookupFunction } from "node:net";
 import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
+import { type AppendStream, GrpcAppends } from "./append-stream.js";
 import { Connection, type Service } from "./connection.js";
 import { CLUSTER_HEADER, type Directory, FOUNDING_HEADER } from "./directory.js";
 import {
@@ -11,7 +12,8 @@ import {
   NoAnswerError,
   PostponedError,
 } from "./errors.js";
-import { ErrorSchema, type ReadRequest, type ReadResponse } from "./gen/driftproof/v1/driftproof_pb.js";
+import { FrameRoute } from "./frame-route.js";
+import { ErrorSchema, type ReadRequest, type ReadResponse, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
 import { names } from "./names.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
@@ -21,9 +23,12 @@ const LEAVE_HEADER = "driftproof-leave-ms";
 const LEADER_LATE_HEADER = "driftproof-leader-late";
 const LEAST_SPARE_GAP_MS = 1000;
 const MOST_SPARE_GAP_MS = 4000;
+/** A standby's appends get this long to leave its connection, which then needs no second. */
+const LEAVING_APPENDS_MS = 500;
 
 /** Each kind of traffic has a connection of its own, so that renewals never wait behind events. */
 export type Traffic = "sessions" | "appends" | "reads";
+export type Way = Traffic | "frames";
 
 export type Health = "well" | "leaderless" | "dead";
 
@@ -38,9 +43,10 @@ export interface RequestOptions {
   outlastMs?: number;
 }
 
-/** Calls one door over gRPC. */
+/** Calls one door, over gRPC and by frames. */
 export class Door {
   readonly addr: string;
+  readonly frames: FrameRoute;
   obstacle = "it has not answered";
   answers = 0;
   /** Is not 0 if its latest answer asked its clients to go elsewhere. */
@@ -57,18 +63,28 @@ export class Door {
   /** Is 0 until it has answered. */
   #spareGapMs = 0;
   #outlasting = 0;
+  #appendCalls = 0;
   #sharedUntil: number;
+  #shared: boolean;
 
   constructor(addr: string, directory: Directory, standby = false) {
     this.addr = addr;
     this.#directory = directory;
     this.#lookup = names.nextLookup(addr);
     this.#sharedUntil = standby ? Infinity : 0;
+    this.#shared = standby;
+    this.frames = new FrameRoute(this, directory, this.#lookup, this.#sharedUntil);
   }
 
-  /** A standby has one connection, which carries the calls of sessions too until then. */
-  separateAfter(ms: number): void {
-    this.#sharedUntil = Math.min(this.#sharedUntil, performance.now() + ms);
+  /** Sets when a standby, which carries appends and sessions on its one connection, makes its other handshakes. */
+  settleAfter(ms: number): void {
+    this.frames.dialBy(performance.now() + ms);
+    this.#sharedUntil = Math.min(this.#sharedUntil, performance.now() + ms + LEAVING_APPENDS_MS);
+  }
+
+  /** Keeps the next calls of sessions from waiting behind events. */
+  separate(): void {
+    this.#sharedUntil = 0;
   }
 
   /** Is aborted when the client leaves the door. */
@@ -78,9 +94,14 @@ export class Door {
 
   #connection(traffic: Traffic): Connection {
     this.left.throwIfAborted();
-    if (traffic === "sessions" && performance.now() < this.#sharedUntil) return this.#connection("appends");
-    const spareGapMs = () => (traffic === "sessions" ? 0 : this.#spareGap());
-    const connection =
+    if (traffic === "sessions" && this.#shared) {
+      if (performance.now() < this.#sharedUntil) return this.#connection("appends");
+      this.#shared = false;
+      const free = this.#appendCalls === 0 && this.#connections.get("appends");
+      if (free) this.#connections.set("sessions", free).delete("appends");
+    }
+    const spareGapMs = () => (connection === this.#connections.get("sessions") ? 0 : this.#spareGap());
+    const connection: Connection =
       this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup, spareGapMs);
     this.#connections.set(traffic, connection);
     return connection;
@@ -98,6 +119,7 @@ export class Door {
     const call = new AbortController();
     const listeners = [signal, outlastMs ? undefined : this.left].map((end) => onAbort(end, () => call.abort()));
     if (outlastMs) this.#outlasting++;
+    if (traffic === "appends") this.#appendCalls++;
     let reply: T;
     try {
       reply = await request(connection.service, {
@@ -119,10 +141,20 @@ export class Door {
       for (const stopListening of listeners) stopListening();
       call.abort(); // ends a stream that is still open
       if (outlastMs) this.#outlasting--;
+      if (traffic === "appends") this.#appendCalls--;
       this.#closeIfDone();
     }
     signal?.throwIfAborted();
     return reply;
+  }
+
+  /** Waits a while for the handshake for frames, unless it has a standby's connection to use meanwhile. */
+  prepareAppends(): Promise<void> {
+    return this.frames.connect(performance.now() < this.#sharedUntil ? 0 : this.#spareGap());
+  }
+
+  openAppends(session: Session, changed: () => void): AppendStream {
+    return this.frames.stream(session, changed) ?? new GrpcAppends(this, session, changed);
   }
 
   follow(request: ReadRequest, signal: AbortSignal): AsyncIterable<ReadResponse> {
@@ -137,18 +169,19 @@ export class Door {
     this.#directory.noteOwn(this.addr);
   }
 
-  /** The traffic that a load balancer has given to another door than that of the sessions. */
-  splitOff(): Traffic[] {
-    const reached = (traffic: Traffic) => this.#reached.get(this.#connections.get(traffic));
-    return [...this.#connections.keys()].filter(
-      (traffic) => ![undefined, reached("sessions")].includes(reached(traffic)),
-    );
+  /** The ways that a load balancer has given to another door than that of the sessions. */
+  splitOff(): Way[] {
+    const reached = (way: Way) =>
+      way === "frames" ? this.frames.welcome?.door : this.#reached.get(this.#connections.get(way));
+    const ways: Way[] = [...this.#connections.keys(), "frames"];
+    return ways.filter((way) => ![undefined, reached("sessions")].includes(reached(way)));
   }
 
   /** The door answers this by itself, so it tells a door that has failed from a service that is slow. */
-  async probe(traffic: Traffic = "sessions"): Promise<Health> {
+  async probe(way: Way = "sessions"): Promise<Health> {
+    if (way === "frames") return this.frames.probe();
     try {
-      const connection = this.#connection(traffic);
+      const connection = this.#connection(way);
       const headers = await unlessAborted(connection.get("/readyz"), this.left);
       this.#reached.set(connection, headers[DOOR_HEADER] ?? "");
       const { cluster } = this.#directory;
@@ -185,6 +218,7 @@ export class Door {
 
   leave(): void {
     this.#left.abort(new NoAnswerError("the client has left the door"));
+    this.frames.leave();
     this.#closeIfDone();
   }
 

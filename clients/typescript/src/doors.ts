@@ -1,10 +1,12 @@
 import { Directory } from "./directory.js";
 import type { Door, Request, RequestOptions } from "./door.js";
 import { NoAnswerError, PostponedError } from "./errors.js";
+import type { Renewal } from "./frame-route.js";
+import type { SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Settings } from "./settings.js";
 import { Turns } from "./turns.js";
 import { jitter, pause } from "./waiting.js";
-import { Watch } from "./watch.js";
+import { type Kind, Watch } from "./watch.js";
 
 /** The pauses between the tries of a call that fails. */
 export const FIRST_PAUSE_MS = 10;
@@ -29,13 +31,24 @@ export class Doors {
   }
 
   /** Sends one copy of a request to one door, and tells the watch how that went. */
-  async ask<T>(door: Door, request: Request<T>, options: RequestOptions): Promise<T> {
-    const { waitMs = 0, traffic = "sessions" } = options;
-    const kind = options.outlastMs ? "renewals" : traffic;
+  ask<T>(door: Door, request: Request<T>, options: RequestOptions): Promise<T> {
+    return this.#watched(door, options.traffic ?? "sessions", options.waitMs ?? 0, () => door.ask(request, options));
+  }
+
+  /** Does the same for a renewal, which goes on for so long even if the door is left. */
+  renew(door: Door, request: Renewal, signal: AbortSignal, outlastMs: number): Promise<SessionUpdate> {
+    return this.#watched(door, "renewals", 0, () =>
+      door.frames.takesRenewal
+        ? door.frames.renew(request, signal, outlastMs)
+        : door.ask((service, options) => service.renew(request, options), { signal, outlastMs }),
+    );
+  }
+
+  async #watched<T>(door: Door, kind: Kind, waitMs: number, call: () => Promise<T>): Promise<T> {
     const began = performance.now();
     const ended = this.watch.expect(door, waitMs);
     try {
-      const reply = await door.ask(request, options);
+      const reply = await call();
       ended(true);
       this.watch.succeeded(door, kind);
       return reply;

@@ -34,6 +34,8 @@ export class Grant implements Lease {
   readonly cursor: Buffer;
   readonly blockShards: number;
   readonly outbox: Outbox;
+  /** It decides the storage set. */
+  readonly slot: number;
   /** That of its storage set. */
   pipeline: Pipeline;
   releaseQueued = false;
@@ -64,6 +66,7 @@ export class Grant implements Lease {
     this.token = Number(change.token);
     this.cursor = Buffer.from(change.cursor);
     this.blockShards = change.blockShards;
+    this.slot = change.slot;
     const ref = { shardId: change.shardId, token: change.token };
     this.outbox = new Outbox(ref, Number(change.next), () => this.#answered());
     this.#holder = holder;

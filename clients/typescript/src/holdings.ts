@@ -27,6 +27,7 @@ export class Holdings implements Holder {
   readonly #grants = new Map<string, Grant>();
   readonly #claims = new Map<string, Claim>();
   #claimed = false;
+  #slotSets: Buffer = Buffer.alloc(0);
   /** Is called when its pool has been retired. */
   onRetired: ((why: DriftproofError) => void) | undefined;
   /** Why it takes no new leases. */
@@ -55,11 +56,24 @@ export class Holdings implements Holder {
       pipeline = new Pipeline(this.#doors, this.term, set, {
         failed: (outbox, error) => this.#appendFailed(outbox, error),
         moved: (outbox, to) => this.#grants.get(keyOf(outbox.ref))?.move(this.pipelineFor(to)),
+        placed: (slotSets) => this.#place(slotSets),
       });
       this.#pipelines.set(set, pipeline);
       this.#run(pipeline);
     }
     return pipeline;
+  }
+
+  /** Moves each lease to the set that now has its slot. Its old one may have stopped, and never answer. */
+  #place(slotSets: Buffer): void {
+    if (slotSets.equals(this.#slotSets)) return;
+    this.#slotSets = slotSets;
+    for (const grant of this.grants()) {
+      const to = this.pipelineFor(slotSets[grant.slot] ?? 0);
+      if (to === grant.pipeline) continue;
+      grant.pipeline.abandon(grant.outbox);
+      grant.move(to);
+    }
   }
 
   /** Follows a renewal that was confirmed. */

@@ -22,8 +22,32 @@ export interface Batch extends Append {
   made: number;
   /** Its number as a save, which it gets when it is first sent. */
   save: number;
+  /** The latest erasure that was known when it was first sent, which it thus cannot undo. */
+  mark: bigint;
   /** Once it is sent, a batch is bound to its numbers and never changes. */
   sent: boolean;
+}
+
+/** One copy of a batch. `first` says that all earlier ones of the lease were confirmed when it was sent. */
+export interface Copy {
+  readonly outbox: Outbox;
+  readonly batch: Batch;
+  readonly first: boolean;
+}
+
+/** Returns about what a door counts a batch for: its bytes, a head, and 32 for each event. */
+export const costOf = ({ cursor, size, events }: Batch) =>
+  25 + cursor.length + size + (32 - EVENT_COST) * events.length;
+
+/** Splits a block's batch into runs of events for the same shard. A save's sum covers them, so both ways use these. */
+export function partsOf({ shards = [] }: Batch): { shard: number; from: number; to: number }[] {
+  const parts: ReturnType<typeof partsOf> = [];
+  for (const [i, shard] of shards.entries()) {
+    const last = parts.at(-1);
+    if (last?.shard === shard) last.to++;
+    else parts.push({ shard, from: i, to: i + 1 });
+  }
+  return parts;
 }
 
 const endOf = (batch: Batch) => (batch.shards ? batch.seq : batch.seq + batch.events.length);
@@ -66,6 +90,11 @@ export class Outbox {
     return this.#batches[0]?.sent ?? false;
   }
 
+  /** Says whether any batch is on the current stream. */
+  get flying(): boolean {
+    return this.#flying > 0;
+  }
+
   /** Says whether no earlier batch is pending. */
   isFirst(batch: Batch): boolean {
     return this.#batches[0] === batch;
@@ -87,7 +116,8 @@ export class Outbox {
       last.size += size;
       last.made = made;
     } else {
-      this.#batches.push({ seq: this.next, events, subjects, shards, cursor, size, made, save: 0, sent: false });
+      const seq = this.next;
+      this.#batches.push({ seq, events, subjects, shards, cursor, size, made, save: 0, mark: 0n, sent: false });
     }
     if (!shards) this.next += events.length;
     this.size += size;
@@ -99,26 +129,26 @@ export class Outbox {
   }
 
   /** Returns the next batch to send. */
-  take(): Batch | undefined {
+  take(mark = 0n): Batch | undefined {
     const batch = this.sendable ? this.#batches[this.#flying] : undefined;
     if (batch) {
       if (!batch.sent && endOf(batch) === batch.seq) batch.save = ++this.#saves;
+      if (!batch.sent) batch.mark = mark;
       batch.sent = true;
       this.#flying++;
     }
     return batch;
   }
 
-  /** Returns a batch as a request has it. */
-  coded({ seq, events, subjects, shards, cursor, save }: Batch) {
+  /** Returns a batch as a request of gRPC has it. */
+  coded(batch: Batch) {
+    const { seq, events, subjects, shards, cursor, save } = batch;
     const { shardId, token } = this.ref;
-    const parts = shards
-      ? events.map((event, i) => ({
-          poolIndex: shards[i] as number,
-          events: [event],
-          subjects: subjects?.slice(i, i + 1) ?? NO_SUBJECTS,
-        }))
-      : [];
+    const parts = partsOf(batch).map(({ shard, from, to }) => ({
+      poolIndex: shard,
+      events: events.slice(from, to),
+      subjects: subjects ? padded(subjects.slice(from, to), to - from) : NO_SUBJECTS,
+    }));
     return {
       shardId,
       token,

@@ -1,11 +1,12 @@
 import { setImmediate } from "node:timers/promises";
-import type { CallOptions } from "@connectrpc/connect";
-import type { Service } from "./connection.js";
+import type { AppendStream } from "./append-stream.js";
 import type { Door } from "./door.js";
 import { type Doors, FIRST_PAUSE_MS, LONGEST_PAUSE_MS } from "./doors.js";
 import { DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
-import { type AppendManyResponse, Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
-import type { Append, Batch, Outbox } from "./outbox.js";
+import { Flow } from "./frames/flow.js";
+import type { Answer } from "./frames/unanswered.js";
+import { Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
+import { type Append, type Copy, costOf, type Outbox } from "./outbox.js";
 import { Path, wideProbe } from "./path.js";
 import type { Term } from "./term.js";
 import { Condition, jitter, onAbort, pause } from "./waiting.js";
@@ -15,9 +16,8 @@ import { Window } from "./window.js";
 // A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
 const REQUEST_BYTES = 512 << 10;
 const REQUEST_BATCHES = 2048;
-const REQUESTS_IN_FLIGHT = 4;
-// The door would end the stream after a minute.
-const IDLE_MS = 30_000;
+// A stream is closed after one or two of these with no request. The door would end one of gRPC after a minute.
+const IDLE_MS = 20_000;
 const STOPPED_SET_PAUSE_MS = 500;
 
 /** A batch is out of order, though all earlier ones were confirmed before it was sent. */
@@ -26,13 +26,18 @@ export const CONFIRMED_IS_GONE = new DriftproofError(
   "the service no longer has appends that it confirmed, so its disks have gone back",
 );
 
-/** The batches of one request. `first` says that all earlier ones of the lease were confirmed when this copy was sent. */
-type Flight = { outbox: Outbox; batch: Batch; first: boolean }[];
+/** The batches of one request. */
+interface Flight {
+  readonly copies: Copy[];
+  cost: number;
+}
 
 /** What a pipeline tells its session. */
 export interface Outcomes {
   failed(outbox: Outbox, error: DriftproofError): void;
   moved(outbox: Outbox, set: number): void;
+  /** Gives the storage set of each slot, as the door has them. */
+  placed(slotSets: Buffer): void;
 }
 
 /**
@@ -64,6 +69,11 @@ export class Pipeline {
   #stored = false;
   /** The latest batch that was answered must be sent again. */
   #refused = false;
+  #flow = new Flow();
+  #stream: AppendStream | undefined;
+  /** The stream's requests that are unanswered. */
+  #flights: Flight[] = [];
+  #abandoned = false;
 
   constructor(doors: Doors, term: Term, set: number, outcomes: Outcomes) {
     this.path = new Path(doors.directory);
@@ -78,7 +88,7 @@ export class Pipeline {
   hasProgressed(): boolean {
     const stored = this.#stored;
     this.#stored = false;
-    return stored || (this.#active.size > 0 && !this.#refused);
+    return stored || (this.#active.size > 0 && !this.#refused && !this.#stream?.held);
   }
 
   hasRoom(outbox: Outbox): boolean {
@@ -120,123 +130,155 @@ export class Pipeline {
     this.writable.notify();
   }
 
-  async run(session: Session, signal: AbortSignal): Promise<void> {
+  /** Gives up the answers that it waits for, if any is for this lease. */
+  abandon(outbox: Outbox): void {
+    if (!outbox.flying) return;
+    this.#abandoned = true;
+    this.#sendable.notify();
+  }
+
+  async run(session: Session, signal: AbortSignal, distanceMs: () => number): Promise<void> {
     onAbort(signal, () => this.resume());
-    while (await this.#gather(signal, [])) {
+    while (!signal.aborted) {
+      if (!this.#hasWork) {
+        await this.#sendable.wait();
+        continue;
+      }
       const door = await this.#watch.door(signal);
-      if (this.#ready.size === 0 || this.#term.remaining() === 0) continue; // that may have taken long
+      let failed = false;
       try {
+        this.#waitingSince = performance.now();
         if (this.path.inDoubt) {
           await this.#doors.ask(door, wideProbe, { signal, traffic: "appends" });
           this.path.worked();
           continue;
         }
-        await door.ask((service, options) => this.#stream(door, session, service, options), {
-          signal,
-          traffic: "appends",
-        });
+        const prepared = this.#watch.expect(door); // a handshake that is late may mean that the door has failed
+        await door.prepareAppends().finally(() => prepared(false));
+        if (this.#hasWork && !signal.aborted) await this.#carry(door, session, signal, distanceMs);
       } catch (error) {
         if (!(error instanceof NoAnswerError)) throw error;
+        failed = true;
         this.#watch.failed(door, `appends to set ${this.#set}`, this.#waitingSince);
         if (this.#active.size === 0)
           this.path.worked(); // nothing waits for it
         else if (!this.#stalled) this.path.failed(this.#waitingSince);
       }
-      this.#stalled = false;
-      for (const outbox of this.#active) {
-        outbox.rewind();
-        if (!this.#resting.has(outbox)) this.#ready.add(outbox);
-      }
-      await pause(jitter(this.#pauseMs), signal);
+      // Otherwise the next stream may lead to another door.
+      if (!this.#stalled || this.#flights.length > 0) this.#flow = new Flow();
+      this.#rewind();
+      if (!failed) continue;
+      await pause(this.#flow.afterRefusal(performance.now()) || jitter(this.#pauseMs), signal);
       this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
     }
   }
 
-  /** Waits until a request may go, and a turn more, so that appends gather. It returns false if the signal is aborted. */
-  async #gather(signal: AbortSignal, flights: readonly Flight[]): Promise<boolean> {
-    const maySend = () =>
-      this.#ready.size > 0 && !this.#stalled && flights.length < REQUESTS_IN_FLIGHT && this.#term.remaining() > 0;
-    while (!signal.aborted) {
-      await (maySend() ? undefined : this.#sendable.wait());
-      await setImmediate();
-      if (maySend()) break;
+  #rewind(): void {
+    this.#stalled = this.#abandoned = false;
+    this.#flights = [];
+    for (const outbox of this.#active) {
+      outbox.rewind();
+      if (!this.#resting.has(outbox)) this.#ready.add(outbox);
     }
-    return !signal.aborted;
   }
 
-  /** Returns once the stream has been idle for long. If it is stalled, it throws once nothing is in flight. */
-  async #stream(door: Door, session: Session, service: Service, options: CallOptions): Promise<void> {
-    const flights: Flight[] = [];
-    const stop = new AbortController();
-    const { signal } = stop;
-    let idle: NodeJS.Timeout | undefined;
+  get #hasWork(): boolean {
+    return this.#ready.size > 0 && !this.#stalled && this.#term.remaining() > 0;
+  }
+
+  /** Uses one stream until that is idle, outdated or abandoned. If it is stalled, it throws once nothing is in flight. */
+  async #carry(door: Door, session: Session, signal: AbortSignal, distanceMs: () => number): Promise<void> {
+    const [flights, flow, wake] = [this.#flights, this.#flow, () => this.#sendable.notify()];
+    const stream = door.openAppends(session, wake);
+    this.#stream = stream;
+    let quietSpans = 0;
+    const idle = setInterval(() => ++quietSpans > 1 && wake(), IDLE_MS);
+    let rest: NodeJS.Timeout | undefined;
+    let slotSets: Buffer | undefined;
     let ended: ((answered: boolean) => void) | undefined;
     const beginWait = () => {
-      clearTimeout(idle);
-      if (flights.length === 0) idle = setTimeout(() => stop.abort(), IDLE_MS);
       ended = flights.length > 0 ? this.#watch.expect(door) : undefined;
       if (!this.#stalled) this.#waitingSince = performance.now();
     };
-    const take = () => {
-      const flight = this.#take();
-      if (flights.push(flight) === 1) beginWait();
-      return { session, batches: flight.map(({ outbox, batch }) => outbox.coded(batch)) };
-    };
-    // The first request is taken now, so that the wait also covers making the connection.
-    const first = take();
-    const gather = () => this.#gather(signal, flights);
-    const requests = async function* () {
-      yield first;
-      while ((await gather()) && !signal.aborted) yield take();
-    };
-
-    onAbort(options.signal, () => stop.abort());
     try {
-      for await (const reply of service.appendStream(requests(), { ...options, signal })) {
-        door.answers++;
-        this.path.worked();
-        this.#answer(flights.shift() ?? [], reply);
-        ended?.(true);
-        beginWait();
-        if (!this.#stalled) {
-          this.#pauseMs = FIRST_PAUSE_MS;
-          this.#watch.succeeded(door, `appends to set ${this.#set}`);
-        } else if (flights.length === 0) {
-          throw new NoAnswerError("it pushes appends back");
+      for (let gathered = false; !signal.aborted; ) {
+        if (stream.slotSets && stream.slotSets !== slotSets) {
+          slotSets = stream.slotSets;
+          this.#outcomes.placed(slotSets);
         }
-        this.resume();
+        if (this.#abandoned) return;
+        const answer = stream.receive();
+        if (answer) {
+          this.#replied(door, answer);
+          ended?.(true);
+          beginWait();
+          if (this.#stalled && flights.length === 0) throw new NoAnswerError("it pushes appends back");
+          continue;
+        }
+        if (flights.length === 0 && (stream.outdated || (quietSpans > 1 && !this.#hasWork))) return;
+        const now = performance.now();
+        const maySend = this.#hasWork && flights.length < stream.mostRequests && !stream.outdated;
+        const room = maySend ? flow.room(stream.firstCredit, distanceMs(), now) : 0;
+        gathered = room > 0 && !gathered;
+        if (gathered) {
+          await setImmediate(); // so that appends gather, and timers and sockets have their turn between requests
+        } else if (room > 0) {
+          const flight = this.#take(Math.min(room, REQUEST_BYTES));
+          if (flight.copies.length === 0) continue;
+          if (flights.push(flight) === 1) beginWait();
+          quietSpans = 0;
+          flow.sent(flight.cost, now);
+          stream.send(flight.copies, flight.cost);
+        } else {
+          rest = maySend && flights.length === 0 ? setTimeout(wake, flow.rest(now)) : undefined;
+          await this.#sendable.wait();
+          clearTimeout(rest);
+        }
       }
-      throw new NoAnswerError("it ended the stream");
     } catch (failure) {
       if (flights.length === 0 && !this.#stalled) this.#waitingSince = performance.now(); // it was only idle
-      if (!signal.aborted || flights.length > 0) throw failure;
+      throw failure;
     } finally {
-      clearTimeout(idle);
+      clearInterval(idle);
       ended?.(false);
-      stop.abort();
-      this.#sendable.notify();
+      stream.close();
+      this.#stream = undefined;
     }
   }
 
-  #take(): Flight {
-    const flight: Flight = [];
-    let size = 0;
+  /** Takes the batches of the next request, until they have that cost. */
+  #take(room: number): Flight {
+    const flight: Flight = { copies: [], cost: 0 };
     for (const outbox of this.#ready) {
-      if (size >= REQUEST_BYTES || flight.length >= REQUEST_BATCHES) break;
+      if (flight.cost >= room || flight.copies.length >= REQUEST_BATCHES) break;
       this.#ready.delete(outbox);
-      const batch = outbox.take();
+      const batch = outbox.take(this.#flow.mark);
       if (!batch) continue;
-      flight.push({ outbox, batch, first: outbox.isFirst(batch) });
-      size += batch.size;
+      flight.copies.push({ outbox, batch, first: outbox.isFirst(batch) });
+      flight.cost += costOf(batch);
       if (outbox.sendable) this.#ready.add(outbox); // the loop comes to it again, after the others
     }
     return flight;
   }
 
-  #answer(flight: Flight, reply: AppendManyResponse): void {
-    if (reply.stored + reply.failures.length !== flight.length) throw new Error("a reply does not match its request");
+  #replied(door: Door, answer: Answer): void {
+    const flight = this.#flights.shift();
+    if (answer.stored + answer.failures.length !== flight?.copies.length) {
+      throw new Error("a reply does not match its request");
+    }
+    this.path.worked();
+    this.#flow.answered(flight.cost, answer.credit, performance.now());
+    this.#answer(flight.copies, answer);
+    if (!this.#stalled) {
+      this.#pauseMs = FIRST_PAUSE_MS;
+      this.#watch.succeeded(door, `appends to set ${this.#set}`);
+    }
+    this.writable.notify();
+  }
+
+  #answer(copies: readonly Copy[], reply: Answer): void {
     const failures = new Map(reply.failures.map((failure) => [failure.index, failure]));
-    for (const [index, { outbox, batch, first }] of flight.entries()) {
+    for (const [index, { outbox, batch, first }] of copies.entries()) {
       if (!this.#active.has(outbox)) continue;
       const failure = failures.get(index);
       const code = failure?.error?.code ?? Code.INTERNAL;

@@ -11,7 +11,7 @@ import { ADVICE, wideProbe } from "./path.js";
 import type { Pipeline } from "./pipeline.js";
 import type { Settings } from "./settings.js";
 import { type Sending, Term } from "./term.js";
-import { jitter, onAbort, pause, sharedController } from "./waiting.js";
+import { jitter, onAbort, pause, sharedController, unlessAborted } from "./waiting.js";
 
 /** A trip that takes longer is slow for load, and not for distance. */
 const FARTHEST_TRIP_MS = 400;
@@ -121,13 +121,18 @@ export class Session {
   /** Only a grant makes a pipeline, so the session has its id by then. */
   #run(pipeline: Pipeline): void {
     this.#pipelines.push(pipeline);
-    if (this.#id) this.#start(pipeline.run(this.#id, this.#stop.signal));
+    if (this.#id) this.#start(pipeline.run(this.#id, this.#stop.signal, () => this.#distanceMs()));
+  }
+
+  /** Returns the time of the quickest renewal, as far as distance can explain it. */
+  #distanceMs(): number {
+    return Math.min(this.#quickestMs, FARTHEST_TRIP_MS);
   }
 
   /** A far client has used up much of a short lease by the time that an answer comes, so it renews sooner. */
   #periodMs(): number {
     const { leaseMs } = this.#settings;
-    const distanceMs = this.#heard > 0n ? Math.min(this.#quickestMs, FARTHEST_TRIP_MS) : 0;
+    const distanceMs = this.#heard > 0n ? this.#distanceMs() : 0;
     return Math.max(leaseMs / 3 - distanceMs / 2, leaseMs / 6);
   }
 
@@ -171,10 +176,7 @@ export class Session {
     const began = performance.now();
     const timer = setTimeout(complain, leaseMs / 4 + watch.patienceMs);
     try {
-      const update = await this.#doors.ask(door, (service, options) => service.renew(request, options), {
-        signal: this.#stop.signal,
-        outlastMs: leaseMs,
-      });
+      const update = await this.#doors.renew(door, request, this.#stop.signal, leaseMs);
       if (number > this.#heard) this.#heard = number;
       this.#quickestMs = Math.min(this.#quickestMs, performance.now() - began);
       await this.#confirm(session, sent, update, performance.now() + leaseMs);
@@ -197,8 +199,14 @@ export class Session {
     }
   }
 
+  /** Keeps asking for changes, except while the door would send notice of any. */
   async #watch(session: Id): Promise<void> {
-    for (;;) await this.#catchUp(session, await this.#changes(session, POLL_MS));
+    const { signal } = this.#stop;
+    for (;;) {
+      const { frames } = await this.#doors.watch.door(signal);
+      if (frames.willTell(session, this.#have)) await unlessAborted(frames.news.wait(), signal);
+      else await this.#catchUp(session, await this.#changes(session, POLL_MS));
+    }
   }
 
   #changes(session: Id, waitMs: number): Promise<SessionUpdate> {

@@ -122,6 +122,10 @@ export class Settings {
     this.ca();
   }
 
+  key(): string {
+    return this.#key;
+  }
+
   authorization(): Record<string, string> {
     return this.#key ? { authorization: `Bearer ${this.#key}` } : {};
   }

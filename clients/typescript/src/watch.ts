@@ -1,6 +1,6 @@
 import { Backoff, FIRST_BACKOFF_MS, LONGEST_BACKOFF_MS } from "./backoff.js";
 import type { Directory } from "./directory.js";
-import { Door, type Health, type Traffic } from "./door.js";
+import { Door, type Health, type Way } from "./door.js";
 import { closed } from "./errors.js";
 import { Ranking, Tier } from "./ranking.js";
 import { Condition, jitter, onAbort, pause, sharedController, unlessAborted, within } from "./waiting.js";
@@ -109,7 +109,7 @@ export class Watch {
     const [left, stay] = [this.#stay, new Stay(door)];
     this.#stay = stay;
     if (door === this.#standby) this.#standby = undefined;
-    door.separateAfter(Math.random() * Math.min(LEISURE_MS, this.#leaseMs / 3));
+    door.settleAfter(Math.random() * Math.min(LEISURE_MS, this.#leaseMs / 3));
     this.#end(left);
     const replace = () => this.#standby ?? this.#start(stay, "standby", this.#keepStandby);
     setTimeout(replace, Math.random() * LEISURE_MS).unref();
@@ -279,7 +279,7 @@ export class Watch {
   async #probe(stay: Stay): Promise<Health> {
     const { door } = stay;
     const began = performance.now();
-    door.separateAfter(0); // or it might wait behind events
+    door.separate(); // or it might wait behind events
     const probe = door.probe();
     this.#start(stay, "race", this.#race);
     for (let answers = door.answers; !(await within(this.patienceMs, probe)); answers = door.answers) {
@@ -297,9 +297,9 @@ export class Watch {
     const last = this.#failedCrossCheck;
     const doubledMs = performance.now() - last.at < CROSS_CHECK_MEMORY_MS ? 2 * last.limitMs : 0;
     const limitMs = Math.max(STUCK_AFTER_MS + LEAST_PATIENCE_MS, doubledMs);
-    const probeUntilLed = async (traffic: Traffic) => {
+    const probeUntilLed = async (way: Way) => {
       for (;;) {
-        const health = await door.probe(traffic);
+        const health = await door.probe(way);
         if (health !== "leaderless" || signal.aborted) return health;
         await pause(LEAST_PATIENCE_MS, signal); // that door may be cut off
       }
