@@ -3,8 +3,8 @@
 # that outside the checkout, puts its python3 first on PATH, and lints the Python code.
 
 python_prefix=${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-ci/python
-"$python_prefix/bin/python3" -c 'import cryptography' 2>/dev/null || micromamba create -y -q -p "$python_prefix" -c conda-forge \
-  python=3.12 cryptography grpcio grpcio-tools protobuf mypy ruff types-protobuf pip setuptools >/dev/null
+"$python_prefix/bin/python3" -c 'import cryptography, google_crc32c, xxhash' 2>/dev/null || micromamba create -y -q -p "$python_prefix" -c conda-forge \
+  python=3.12 cryptography google-crc32c grpcio grpcio-tools protobuf python-xxhash mypy ruff types-protobuf pip setuptools >/dev/null
 
 # Each checkout has an environment of its own, which sees the packages above.
 python_env=$python_prefix-env/$(pwd | cksum | cut -d ' ' -f 1)

@@ -7,7 +7,7 @@
 //	go run ./bench/languages                          # go go-tcp java python typescript
 //	go run ./bench/languages -faults java             # also the longest wait while one gateway after another fails
 //	go run ./bench/languages -catch-up 500000 go java # how fast a new process reads a stream, and a feed
-//	go run ./bench/languages -flood 200 java          # one Java or Python worker appends as fast as it can
+//	go run ./bench/languages -flood 200 java          # one worker, in any language but Go, appends as fast as it can
 //
 // go-tcp is the Go client where UDP is blocked.
 package main

@@ -5,6 +5,7 @@ import { setTimeout } from "node:timers/promises";
 import { Client } from "../../clients/typescript/dist/src/index.js";
 
 const eventBytes = 200;
+const floodMs = 3000;
 const waits = [];
 
 async function append(lease, seq, due) {
@@ -45,6 +46,25 @@ async function catchUp(job, name) {
   await client.close();
 }
 
+async function flood(size) {
+  const event = randomFillSync(Buffer.allocUnsafe(size));
+  const send = async (what, leases, wait = false) => {
+    const began = performance.now();
+    let rounds = 0;
+    for (; performance.now() - began < floodMs; rounds++) {
+      for (const lease of leases) await (wait ? lease.append(event) : lease.send(event));
+    }
+    for (const lease of leases) assert.equal(await lease.flush(), rounds + 1);
+    console.log(`${what}: ${Math.round((1000 * rounds * leases.length) / (performance.now() - began))} events/s`);
+  };
+  const client = await Client.connect();
+  await send("one append at a time", [await client.acquire("lone")], true);
+  await send("send and flush, one shard", [await client.acquire("hot")]);
+  const leases = await Promise.all(Array.from({ length: 1000 }, (_, i) => client.acquire(`flood-${i}`)));
+  await send("send and flush, 1,000 shards", leases);
+  await client.close();
+}
+
 const [job, ...rest] = process.argv.slice(2);
-assert.notEqual(job, "flood", "only Java and Python have a flood");
-await (job === "fleet" ? fleet(rest) : catchUp(job, rest[0]));
+if (job === "fleet") await fleet(rest);
+else await (job === "flood" ? flood(Number(rest[0])) : catchUp(job, rest[0]));

@@ -9,6 +9,7 @@ import time
 import driftproof
 
 EVENT_BYTES = 200
+FLOOD_SECONDS = 3
 
 
 async def work(lease: driftproof.Lease, rate: float, waits: list[int]) -> None:
@@ -58,16 +59,23 @@ async def catch_up(job: str, name: str) -> None:
 
 async def flood(size: int) -> None:
     event = os.urandom(size)
-    async with driftproof.Client() as client:
-        leases = await asyncio.gather(*(client.acquire(f"flood-{i}") for i in range(1000)))
-        began, events = time.monotonic(), 0
-        while time.monotonic() - began < 5:
+
+    async def send(what: str, leases: list[driftproof.Lease], wait: bool = False) -> None:
+        began, rounds = time.monotonic(), 0
+        while time.monotonic() - began < FLOOD_SECONDS:
             for lease in leases:
-                await lease.send(event)
-            events += len(leases)
+                await (lease.append(event) if wait else lease.send(event))
+            rounds += 1
         for lease in leases:
-            await lease.flush()
-        print(f"{events / (time.monotonic() - began):.0f} events/s")
+            if await lease.flush() != rounds + 1:
+                raise ValueError(f"{lease.shard} does not have {rounds} events")
+        print(f"{what}: {rounds * len(leases) / (time.monotonic() - began):.0f} events/s")
+
+    async with driftproof.Client() as client:
+        await send("one append at a time", [await client.acquire("lone")], wait=True)
+        await send("send and flush, one shard", [await client.acquire("hot")])
+        leases = await asyncio.gather(*(client.acquire(f"flood-{i}") for i in range(1000)))
+        await send("send and flush, 1,000 shards", leases)
 
 
 match sys.argv[1:]:

@@ -58,9 +58,6 @@ func isFrame(first []byte) bool { return first[0] == wire.Version }
 
 // Frames cost a door a fraction of what gRPC does. After a broken connection, a client must come back to them.
 func appendsGoAsFrames(w *world) {
-	if !w.drivesGo() && w.program[0] == "python3" {
-		w.Skip("this client sends no frames")
-	}
 	w.bothWays(func(w *world, secure bool) {
 		door := w.cluster.Servers()[0]
 		l, _ := listenToBoth(w.T)

@@ -12,4 +12,6 @@ Path("src/driftproof/v1/__init__.py").touch()
 
 # Generated code needs a runtime that is no older than its generator.
 generator = re.findall(r"Protobuf Python Version: (\S+)", Path("src/driftproof/v1/driftproof_pb2.py").read_text())[0]
-setup(install_requires=["cryptography>=42", "grpcio>=1.62", f"protobuf>={generator}"])
+setup(
+    install_requires=["cryptography>=42", "google-crc32c>=1.5", "grpcio>=1.62", f"protobuf>={generator}", "xxhash>=3"]
+)

@@ -7,6 +7,7 @@ from unittest import mock
 
 import driftproof
 from driftproof._door import AppendStream
+from driftproof._frame_route import FrameStream
 from driftproof._watch import Watch
 
 
@@ -22,7 +23,8 @@ class Broken(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_sender_that_fails_ends_the_lease(self) -> None:
         lease = await self.client.acquire("broken-sender")
-        self.enterContext(mock.patch.object(AppendStream, "send", side_effect=MemoryError))
+        for stream in AppendStream, FrameStream:
+            self.enterContext(mock.patch.object(stream, "send", side_effect=MemoryError))
         with self.assertRaisesRegex(driftproof.AppendError, "MemoryError"):
             await asyncio.wait_for(lease.append(b"a"), 60)
         self.assertFalse(lease.held)

@@ -7,7 +7,9 @@ import unittest
 import grpc
 
 from driftproof._directory import Directory
-from driftproof._door import SERVICE, Door, NoAnswerError
+from driftproof._door import SERVICE, Door
+from driftproof._errors import NoAnswerError
+from driftproof._outbox import Outbox
 from driftproof._settings import Access
 from driftproof._tasks import Tasks
 from driftproof.v1 import driftproof_pb2 as pb
@@ -30,10 +32,11 @@ class LeavingTest(unittest.IsolatedAsyncioTestCase):
         door = Door(addr, Directory(access, False), closing, False, lambda _: contextlib.nullcontext())
         self.addAsyncCleanup(closing.wait)
 
-        async with door.append_stream() as stream:
+        async with door.append_stream(pb.Session(), lambda: None) as stream:
             await opened.wait()
-            beyond_any_window = pb.AppendManyRequest(batches=[pb.Batch(events=[bytes(32 << 20)])])
-            writing = asyncio.create_task(stream.send(beyond_any_window))
+            outbox, beyond_any_window = Outbox(1, 1, 1, lambda: None), 32 << 20
+            outbox.add((bytes(beyond_any_window),), None, b"", beyond_any_window)
+            writing = asyncio.create_task(stream.send([outbox.take(0)], beyond_any_window))
             await asyncio.sleep(0)
             door.leave()
             await asyncio.wait([writing], timeout=20)

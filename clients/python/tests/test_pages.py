@@ -9,7 +9,7 @@ from typing import Any
 from unittest import mock
 
 from driftproof import _doors, _pages, _reads
-from driftproof._door import NoAnswerError
+from driftproof._errors import NoAnswerError
 from driftproof.v1 import driftproof_pb2 as pb
 
 

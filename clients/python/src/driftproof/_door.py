@@ -1,10 +1,10 @@
-"""Calls one door over gRPC."""
+"""Calls one door, over gRPC and by frames."""
 
 import asyncio
 import contextlib
 import enum
 import math
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from typing import Any
 
 import grpc
@@ -13,7 +13,11 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.unknown_fields import UnknownFieldSet
 
 from ._directory import Directory
-from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
+from ._errors import DriftproofError, InvalidError, NoAnswerError, WrongClusterError, exception_for
+from ._frame_route import FrameRoute, FrameStream
+from ._frames.flow import UNLIMITED
+from ._frames.unanswered import Answer
+from ._outbox import Copy
 from ._revoked import Look
 from ._silence import Silence
 from ._tasks import Tasks, now
@@ -26,6 +30,7 @@ _DOOR_HEADER = "driftproof-door"
 _WIDE_PROBE = b"\xfa\x7f\x80\x48" + bytes(9 << 10)
 _LEAST_SPARE_GAP, _MOST_SPARE_GAP, _SPARE_GAP_GROWTH = 1.0, 4.0, 1.5
 _RECHECK_EVERY = 0.1
+_LEAVING_APPENDS = 0.5  # a standby's appends get this long to leave its connection, which then needs no second
 _OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
     ("grpc.enable_http_proxy", 0),
@@ -33,10 +38,6 @@ _OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 20_000),  # the client dials again by itself, with its own backoff
     ("grpc.max_receive_message_length", 64 << 20),
 ]
-
-
-class NoAnswerError(Exception):
-    """One copy of a request got no verdict. It may have taken effect, and is safe to send again."""
 
 
 class _TryAgainError(NoAnswerError):
@@ -80,7 +81,10 @@ def _connects(channel: Any) -> bool:
 
 
 class Door:
-    """A door has two connections, so that renewals never wait behind events. Each is made at its first call."""
+    """A door has two connections for gRPC, so that renewals never wait behind events, and one for frames.
+
+    Each is made when it is first needed.
+    """
 
     def __init__(
         self,
@@ -103,6 +107,8 @@ class Door:
         self._silences: dict[Any, Silence] = {}  # calls have no timeout, so one watches each channel
         self._target = directory.names.next_target(addr)
         self._shared_until = math.inf if standby else -math.inf
+        self._shared, self._bulk_calls = standby, 0
+        self.frames = FrameRoute(self, self._target.ips, directory, closing, self._shared_until)
         self._holder: str | Exception = ""  # of its certificate, or why that could not be seen
         self._looking: asyncio.Task[None] | None = None  # at its certificate
         self._look = Look(directory.revoked, addr)
@@ -116,12 +122,29 @@ class Door:
         if not rival.answers and not rival.left.is_set():
             self._look = rival._look
 
-    def separate_after(self, seconds: float) -> None:
-        """A standby has one connection, which carries all calls until then."""
-        self._shared_until = min(self._shared_until, now() + seconds)
+    def settle_after(self, seconds: float) -> None:
+        """Set when a standby, which carries all calls on its one connection, makes its other handshakes."""
+        self.frames.dial_by(now() + seconds)
+        self._shared_until = min(self._shared_until, now() + seconds + _LEAVING_APPENDS)
+
+    def separate(self) -> None:
+        """Keep the next calls from waiting behind events."""
+        self._shared_until = -math.inf
+
+    @contextlib.contextmanager
+    def _calling(self, bulk: bool) -> Iterator[None]:
+        self._bulk_calls += bulk
+        try:
+            yield
+        finally:
+            self._bulk_calls -= bulk
 
     async def _channel(self, bulk: bool) -> Any:
         bulk = bulk or now() < self._shared_until
+        if self._shared and not bulk:
+            self._shared = False
+            if True in self._channels and not self._bulk_calls and (not self._racing or self._racing.done()):
+                self._channels[False] = self._channels.pop(True)
         if bulk and self._spare_gap:
             self._check_open()
             if (not self._racing or self._racing.done()) and _connects(self._channels.get(True)):
@@ -174,6 +197,11 @@ class Door:
         self._pins[channel] = set(pins.values())
         return channel
 
+    @property
+    def _patience(self) -> float:
+        """A single node is more likely to be busy than to have lost a handshake, so it gets the longest."""
+        return _MOST_SPARE_GAP if self._directory.names_a_node(self.addr) else self._spare_gap
+
     async def _race(self) -> bool:
         """Make the connection for events, and return False if its certificate stands in the way.
 
@@ -216,8 +244,7 @@ class Door:
                     del self._silences[channel]
                     await channel.close()
 
-        # A single node is more likely to be busy than to have lost a handshake, so it gets the longest.
-        gap, latest = _MOST_SPARE_GAP if self._directory.names_a_node(self.addr) else self._spare_gap, None
+        gap, latest = self._patience, None
         try:
             dials.start(first())
             while not (await asyncio.wait([ended], timeout=gap))[0]:
@@ -260,6 +287,10 @@ class Door:
 
     async def ask(self, method: str, request: bytes, *, bulk: bool = False, outlast: float | None = None) -> bytes:
         """Send one copy of a request. It ends when the door is left, or with `outlast` after so many seconds."""
+        with self._calling(bulk):
+            return await self._ask(method, request, bulk, outlast)
+
+    async def _ask(self, method: str, request: bytes, bulk: bool, outlast: float | None) -> bytes:
         channel = await self._channel(bulk)
         call = channel.unary_unary(method)(request, timeout=outlast, metadata=self._directory.metadata)
         self._calls[call] = outlast is not None
@@ -284,10 +315,17 @@ class Door:
     @property
     def is_split(self) -> bool:
         """Whether a load balancer has given its connections to different doors."""
-        return len(set(self._reached.values())) > 1
+        return len({*self._reached.values(), *([self.frames.welcome.door] if self.frames.welcome else [])}) > 1
 
     async def probe(self, bulk: bool = False) -> Health:
         """The door answers this by itself, so it tells a door that has failed from a service that is slow."""
+        if bulk and self.frames.is_open:
+            if not (answer := await self.frames.probe()):
+                return Health.DEAD
+            if not answer.has_leader or answer.leader_is_late:
+                return Health.LEADERLESS
+            if not self._bulk_calls:
+                return Health.WELL
         try:
             serving = await self.ask(_HEALTH_CHECK, b"", bulk=bulk) == _SERVING
         except NoAnswerError:
@@ -302,25 +340,44 @@ class Door:
             await self.ask(SERVICE + "AppendMany", _WIDE_PROBE, bulk=True)
 
     @contextlib.asynccontextmanager
-    async def append_stream(self) -> AsyncIterator["AppendStream"]:
-        channel = await self._channel(bulk=True)
-        call = channel.stream_stream(SERVICE + "AppendStream")(metadata=self._directory.metadata)
-        self._calls[call] = False
-        try:
-            yield AppendStream(self, call, channel)
-        finally:
-            self._forget(call)
+    async def append_stream(
+        self, session: pb.Session, changed: Callable[[], None]
+    ) -> AsyncIterator["AppendStream | FrameStream"]:
+        """It calls back when the stream may be outdated, or the slots may have moved."""
+        await self._await_frames()
+        with contextlib.ExitStack() as ending:
+            self.frames.watchers.add(changed)
+            ending.callback(self.frames.watchers.discard, changed)
+            if stream := self.frames.stream(session.secret):
+                ending.callback(self.frames.streams.discard, stream)
+                yield stream
+            else:
+                ending.enter_context(self._calling(bulk=True))
+                channel = await self._channel(bulk=True)
+                call = channel.stream_stream(SERVICE + "AppendStream")(metadata=self._directory.metadata)
+                self._calls[call] = False
+                ending.callback(self._forget, call)
+                yield AppendStream(self, call, channel, session)
+
+    async def _await_frames(self) -> None:
+        """Wait a while for their handshake, unless there is a standby's connection to use meanwhile."""
+        self.frames.dial_if_due()
+        if now() >= self._shared_until and (seconds := self.frames.handshake_left(self._patience)):
+            with contextlib.suppress(TimeoutError), self._expecting(self):  # one that is late may mean a failed door
+                async with asyncio.timeout(seconds):
+                    await self.frames.changed.wait()
 
     @contextlib.asynccontextmanager
     async def follow(self, request: pb.ReadRequest, seconds: float) -> AsyncIterator["Stream"]:
         """It keeps no channel open, since its reader may never come back."""
-        channel = await self._channel(bulk=True)
-        method = channel.unary_stream(SERVICE + "Follow")
-        call = method(request.SerializeToString(), timeout=seconds, metadata=self._directory.metadata)
-        try:
-            yield Stream(self, call, channel)
-        finally:
-            call.cancel()
+        with self._calling(bulk=True):
+            channel = await self._channel(bulk=True)
+            method = channel.unary_stream(SERVICE + "Follow")
+            call = method(request.SerializeToString(), timeout=seconds, metadata=self._directory.metadata)
+            try:
+                yield Stream(self, call, channel)
+            finally:
+                call.cancel()
 
     def _check_open(self) -> None:
         if self.left.is_set():
@@ -363,6 +420,7 @@ class Door:
     def leave(self) -> None:
         if not self.left.is_set():
             self.left.set()
+            self.frames.leave()
             for task in filter(None, (self._looking, self._racing)):
                 task.cancel()
             for call, outlasts in self._calls.items():
@@ -389,17 +447,37 @@ class Stream:
 
 
 class AppendStream(Stream):
-    _answered = False
+    """Sends appends over gRPC, for as long as there is no connection for frames."""
 
-    async def send(self, request: pb.AppendManyRequest) -> None:
+    most_requests = 4  # a request costs the door much, so further appends gather behind these
+    first_credit, slot_sets, held = UNLIMITED.cost, None, False
+
+    def __init__(self, door: Door, call: Any, channel: Any, session: pb.Session) -> None:
+        super().__init__(door, call, channel)
+        self._session, self._answered = session, False
+
+    @property
+    def outdated(self) -> bool:
+        return self._door.frames.is_open
+
+    def abandon(self) -> None:
+        """The door gives up by itself, if a set does not answer."""
+
+    async def send(self, copies: Sequence[Copy], _cost: int) -> None:
+        self._door.frames.dial_if_due()
+        request = pb.AppendManyRequest(session=self._session)
+        for outbox, batch, _ in copies:
+            outbox.put(batch, request)
         # If the stream has failed, `receive` says why.
         with self._door.translating(), contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
             await self._call.write(request.SerializeToString())
 
-    async def receive(self) -> pb.AppendManyResponse:
+    async def receive(self) -> Answer:
         data = await self.read()
         self._door.answers += 1
         if not self._answered:
             self._answered = True
             self._door._reached[self._channel] = dict(tuple(await self._call.initial_metadata())).get(_DOOR_HEADER, "")
-        return pb.AppendManyResponse.FromString(data)
+        reply = pb.AppendManyResponse.FromString(data)
+        failures = {failure.index: failure for failure in reply.failures}
+        return Answer(reply.stored + len(reply.failures), failures, dict(enumerate(reply.sets)))

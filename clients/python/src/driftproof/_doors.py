@@ -8,8 +8,8 @@ from typing import TypeVar
 from google.protobuf.message import Message
 
 from ._directory import Directory
-from ._door import SERVICE, Door, NoAnswerError, PostponedError
-from ._errors import DriftproofError, UnavailableError, WrongClusterError
+from ._door import SERVICE, Door, PostponedError
+from ._errors import DriftproofError, NoAnswerError, UnavailableError, WrongClusterError
 from ._inquiry import Inquiry
 from ._settings import Access
 from ._tasks import Tasks, log, now
@@ -50,8 +50,11 @@ class Doors:
         began, wait = now(), wait_ms / 1000
         try:
             with self.watch.expecting(door, wait):
-                bulk = name in ("Read", "Feed", "Publish")
-                reply = await door.ask(SERVICE + name, request.SerializeToString(), bulk=bulk, outlast=outlast)
+                if isinstance(request, pb.RenewRequest) and outlast and door.frames.takes_renewal:
+                    reply = await door.frames.renew(request, outlast)
+                else:
+                    bulk = name in ("Read", "Feed", "Publish")
+                    reply = await door.ask(SERVICE + name, request.SerializeToString(), bulk=bulk, outlast=outlast)
         except NoAnswerError:
             self.watch.failed(door, name, min(began + wait, now()))
             raise

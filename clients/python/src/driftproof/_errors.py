@@ -125,6 +125,10 @@ _BY_CODE: dict[int, type[DriftproofError]] = {
 }
 
 
+class NoAnswerError(Exception):
+    """One copy of a request got no verdict. It may have taken effect, and is safe to send again."""
+
+
 def exception_for(error: pb.Error) -> DriftproofError:
     if error.code == pb.CODE_TRIMMED:
         return TrimmedError(error.message, error.first)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from ._bulletin import Bulletin, ask_in_the_clear, ask_over_tls
 from ._directory import Directory
-from ._revoked import NEXT_IP_AFTER
+from ._names import NEXT_IP_AFTER
 from ._tasks import Tasks, now
 
 # A new client needs the answers of most addresses, or _MOST_ANSWERS, since some may be revoked nodes.

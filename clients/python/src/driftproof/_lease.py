@@ -50,6 +50,7 @@ class Lease:
         self.index = grant.pool_index if grant.pool else None
         self._session, self._outbox = session, Outbox(grant.shard_id, grant.token, grant.next, self._answered)
         self._pipeline, self._block_shards = session.pipeline_for(grant.set), grant.block_shards
+        self._slot = grant.slot  # which decides its storage set
         self._cursors = int(bool(grant.cursor))  # how many the stream was given, or is about to be
         self._moved = Signal()  # an append was answered, or it takes no more
         self._refusal: DriftproofError | None = None  # why it takes no more appends

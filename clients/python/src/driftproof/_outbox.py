@@ -1,7 +1,8 @@
 """The appends of one lease that have no outcome yet."""
 
+import itertools
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import cast
 
@@ -22,17 +23,34 @@ class Batch:
     size: int
     made: int  # how many of the lease's appends are in this batch or before it
     save: int = 0  # its number as a save, which it gets when it is first sent
+    mark: int = 0  # the latest erasure that was known when it was first sent, which it thus cannot undo
     sent: bool = False  # from then on it is bound to its numbers, and never changes
 
     @property
     def end(self) -> int:
         return self.seq if self.shards is not None else self.seq + len(self.events)
 
+    @property
+    def cost(self) -> int:
+        """About what a door counts it for: its bytes, a head, and 32 for each event."""
+        return 25 + len(self.cursor) + self.size + (32 - EVENT_COST) * len(self.events)
+
+    def parts(self) -> Iterator[tuple[int, int, int]]:
+        """Yield the shard, start and end of each run of a block's events. A save's sum covers them, on either way."""
+        end = 0
+        for shard, run in itertools.groupby(self.shards or ()):
+            start, end = end, end + len(list(run))
+            yield shard, start, end
+
     def within(self, settlement: pb.Settlement) -> bool:
         """Say whether an ended token stored it. A save that an append overtook counts as stored."""
         if self.save:
             return self.save <= settlement.saves or self.seq < settlement.end
         return self.sent and self.end <= settlement.end
+
+
+# With each copy of a batch goes whether all earlier ones of its lease were confirmed when it was sent.
+Copy = tuple["Outbox", Batch, bool]
 
 
 class Outbox:
@@ -73,13 +91,18 @@ class Outbox:
         if shards is None:
             self.next += len(events)
 
-    def take(self, request: pb.AppendManyRequest) -> Batch:
-        """Put the next batch in a request."""
-        batch = self.waiting.popleft()
-        if not batch.sent and batch.end == batch.seq:
-            batch.save = self._saves = self._saves + 1
-        batch.sent = True
+    def take(self, mark: int) -> Copy:
+        """Return the next batch to send."""
+        batch, first = self.waiting.popleft(), not self.flying
+        if not batch.sent:
+            batch.sent, batch.mark = True, mark
+            if batch.end == batch.seq:
+                batch.save = self._saves = self._saves + 1
         self.flying.append(batch)
+        return self, batch, first
+
+    def put(self, batch: Batch, request: pb.AppendManyRequest) -> None:
+        """Put a batch that has been taken in a request of gRPC."""
         coded = request.batches.add(
             shard_id=self.shard_id, token=self.token, seq=batch.seq, cursor=batch.cursor, save=batch.save
         )
@@ -88,13 +111,11 @@ class Outbox:
         elif batch.shards is None:
             coded.events.extend(cast("list[bytes]", batch.events))
         else:
-            add = coded.parts.add
-            for shard, event in zip(batch.shards, batch.events, strict=True):
-                if isinstance(event, bytes):
-                    add(pool_index=shard, events=(event,))
+            for shard, start, end in batch.parts():
+                if self.has_messages:
+                    put_events(coded.parts.add(pool_index=shard), batch.events[start:end])
                 else:
-                    add(pool_index=shard, events=(event.data,), subjects=(event.subject,))
-        return batch
+                    coded.parts.add(pool_index=shard, events=cast("list[bytes]", batch.events[start:end]))
 
     def rewind(self) -> None:
         """Have every batch that was sent be sent again."""

@@ -9,9 +9,8 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
 
-from ._door import NoAnswerError
 from ._doors import POLL_MS, Doors
-from ._errors import DriftproofError, LostEventsError
+from ._errors import DriftproofError, LostEventsError, NoAnswerError
 from ._tasks import now
 from .v1 import driftproof_pb2 as pb
 

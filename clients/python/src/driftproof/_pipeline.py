@@ -1,14 +1,17 @@
 """Sends a session's appends to one storage set down one stream, and sends them again until they are answered."""
 
 import asyncio
+import contextlib
 import random
 from collections import deque
 from collections.abc import Callable
 
-from ._door import AppendStream, Door, NoAnswerError
+from ._door import AppendStream, Door
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
-from ._errors import DriftproofError, LostError, exception_for
-from ._outbox import Batch, Outbox
+from ._errors import DriftproofError, LostError, NoAnswerError, exception_for
+from ._frame_route import AbandonedError, FrameStream
+from ._frames.flow import Flow
+from ._outbox import Batch, Copy, Outbox
 from ._path import Path
 from ._slices import Slice
 from ._subjects import Data
@@ -19,15 +22,13 @@ from .v1 import driftproof_pb2 as pb
 
 # A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
 _REQUEST_BYTES, _REQUEST_BATCHES = 512 << 10, 2048
-_REQUESTS_IN_FLIGHT = 4
 _LINGER, _FEW_BATCHES = 0.02, 64
 _IDLE = 30.0  # the door would end the stream after a minute
 _STOPPED_SET_PAUSE = 0.5
 
 _CONFIRMED_IS_GONE = "the service no longer has appends that it confirmed, so its disks have gone back"
 
-# With each batch goes whether all earlier ones of its lease were confirmed when this copy was sent.
-Request = list[tuple[Outbox, Batch, bool]]
+Stream = AppendStream | FrameStream
 
 
 class ConfirmedIsGoneError(LostError):
@@ -46,13 +47,17 @@ class Pipeline:
         storage_set: int,
         failed: Callable[[Outbox, DriftproofError], None],
         moved: Callable[[Outbox, int], None],
+        placed: Callable[[bytes], None],
     ) -> None:
         self.writable, self.window, self.path, self._turn = Signal(), Window(), path, turn
         self._watch, self._term, self._failed, self._moved = doors.watch, term, failed, moved
+        self._placed = placed  # is given the storage set of each slot, as the door has them
         self._set, self._kind = storage_set, f"appends to set {storage_set}"
         self._active: set[Outbox] = set()  # those with appends pending
         self._ready: dict[Outbox, None] = {}  # those with batches to send, in turn
-        self._flights: deque[Request] = deque()
+        self._flights: deque[tuple[list[Copy], int]] = deque()  # the batches of each request, and their cost
+        self._flow = Flow()
+        self._carrier: Stream | None = None
         self._sendable, self._sent = Signal(), Signal()
         self._stalled = False  # a batch was pushed back, so what follows it would be out of order
         self._resting: set[Outbox] = set()  # those that a stopped set has refused, until their pause ends
@@ -63,7 +68,7 @@ class Pipeline:
     def has_progressed(self) -> bool:
         """Say whether it has stored a batch since the last call, or one may be crossing a slow link."""
         stored, self._stored = self._stored, False
-        return stored or (bool(self._active) and not self._refused)
+        return stored or (bool(self._active) and not self._refused and not (self._carrier and self._carrier.held))
 
     def has_room(self, outbox: Outbox) -> bool:
         return self._term.remaining() > 0 and self.window.has_room(outbox)
@@ -101,43 +106,66 @@ class Pipeline:
             self.window.count(outbox, -outbox.size)
             self.writable.fire()
 
-    async def run(self, session: pb.Session) -> None:
+    def abandon(self, outbox: Outbox) -> None:
+        """Give up the answers that it waits for, if any is for this lease."""
+        if outbox.flying and self._carrier:
+            self._carrier.abandon()
+
+    async def run(self, session: pb.Session, distance: Callable[[], float]) -> None:
         while True:
             while not self._ready:
                 self.path.worked()  # nothing waits for it
                 await self._sendable.wait()
-            door = await self._watch.door()
+            door, failed = await self._watch.door(), False
             try:
-                await self._stream(door, session)
+                with contextlib.suppress(AbandonedError):
+                    await self._stream(door, session, distance)
             except NoAnswerError:
+                failed = True
                 self._watch.failed(door, self._kind, self._waiting_since)
                 if not self._stalled:
                     self.path.failed(self._waiting_since)
+            if self._flights or not self._stalled:  # the next stream may lead to another door
+                self._flow = Flow()
             self._flights.clear()
-            self._stalled = False
+            self._stalled, self._carrier = False, None
             for outbox in self._active:
                 outbox.rewind()
                 if outbox not in self._resting:
                     self._ready[outbox] = None
-            await asyncio.sleep(random.uniform(self._pause / 2, self._pause))
-            self._pause = min(2 * self._pause, LONGEST_PAUSE)
+            if failed:
+                await asyncio.sleep(self._flow.after_refusal(now()) or random.uniform(self._pause / 2, self._pause))
+                self._pause = min(2 * self._pause, LONGEST_PAUSE)
 
-    async def _stream(self, door: Door, session: pb.Session) -> None:
+    async def _stream(self, door: Door, session: pb.Session, distance: Callable[[], float]) -> None:
         self._waiting_since = now()
         if self.path.in_doubt:
             with self._watch.expecting(door):
                 await door.probe_wide()
             self.path.worked()
-        async with door.append_stream() as stream:
-            await run_beside(self._read(door, stream), self._write(stream, session))
+        async with door.append_stream(session, self._look_again) as stream:
+            self._carrier = stream
+            await run_beside(self._read(door, stream), self._write(stream, distance))
         if self._stalled:
             raise NoAnswerError("the door pushes appends back")
 
-    async def _write(self, stream: AppendStream, session: pb.Session) -> None:
-        gathering_since, turn = 0.0, self._turn
-        while not self._stalled:
-            if not self._ready or len(self._flights) >= _REQUESTS_IN_FLIGHT or not self._term.remaining():
+    def _look_again(self) -> None:
+        self._sendable.fire()
+        if self._carrier and self._carrier.outdated:
+            self._sent.fire()
+
+    async def _write(self, stream: Stream, distance: Callable[[], float]) -> None:
+        gathering_since, turn, flow, flights = 0.0, self._turn, self._flow, self._flights
+        due = 0  # how many more batches may go before events gather again
+        while True:
+            if stream.slot_sets is not None:
+                self._placed(stream.slot_sets)
+            blocked = not self._ready or self._stalled or stream.outdated or len(flights) >= stream.most_requests
+            if blocked or not self._term.remaining():
                 await self._sendable.wait()
+                continue
+            if not (room := flow.room(stream.first_credit, distance(), now())):
+                await (self._sendable.wait() if flights else wait_up_to(flow.rest(now()), self._sendable))
                 continue
             # A batch costs more than an event. So while the program sends as fast as it can, events gather.
             gathering_since, used_up = gathering_since or now(), turn.used_up
@@ -147,33 +175,37 @@ class Pipeline:
                 if turn.used_up == used_up:
                     gathering_since -= _LINGER
                 continue
-            request = pb.AppendManyRequest(session=session)
-            self._flights.append(self._take(request))
-            self._sent.fire()
-            if not self._ready:
-                gathering_since = 0
-            await stream.send(request)
+            due = due or len(self._ready)
+            copies, cost = self._take(min(room, _REQUEST_BYTES))
+            if (due := due - len(copies)) <= 0 or not self._ready:
+                gathering_since = due = 0
+            if copies:
+                flights.append((copies, cost))
+                flow.sent(cost, now())
+                self._sent.fire()
+                await stream.send(copies, cost)
+            if self._ready:  # timers and sockets have their turn between requests
+                await asyncio.sleep(0)
 
-    def _take(self, request: pb.AppendManyRequest) -> Request:
-        flight: Request = []
-        size = 0
-        while self._ready and size < _REQUEST_BYTES and len(flight) < _REQUEST_BATCHES:
+    def _take(self, room: int) -> tuple[list[Copy], int]:
+        """Take the batches of the next request, until they have that cost."""
+        copies: list[Copy] = []
+        cost = 0
+        while self._ready and cost < room and len(copies) < _REQUEST_BATCHES:
             outbox = next(iter(self._ready))
             del self._ready[outbox]
             if not outbox.sendable:
                 continue
-            first = not outbox.flying
-            batch = outbox.take(request)
-            flight.append((outbox, batch, first))
-            size += batch.size
+            copies.append(copy := outbox.take(self._flow.mark))
+            cost += copy[1].cost
             if outbox.sendable:
                 self._ready[outbox] = None
-        return flight
+        return copies, cost
 
-    async def _read(self, door: Door, stream: AppendStream) -> None:
-        """Return when nothing is in flight, and the stream is either idle or stalled."""
+    async def _read(self, door: Door, stream: Stream) -> None:
+        """Return when nothing is in flight, and the stream is idle, outdated or stalled."""
         while True:
-            if not self._flights and not self._stalled:
+            if not self._flights and not self._stalled and not stream.outdated:
                 await wait_up_to(_IDLE, self._sent)
             if not self._flights:
                 return
@@ -182,13 +214,13 @@ class Pipeline:
             with self._watch.expecting(door):
                 reply = await stream.receive()
             self.path.worked()
-            flight = self._flights.popleft()
-            if reply.stored + len(reply.failures) != len(flight):
+            copies, cost = self._flights.popleft()
+            if reply.batches != len(copies):
                 raise NoAnswerError("a reply does not match its request")
-            failures, sets = {failure.index: failure for failure in reply.failures}, list(reply.sets)
-            for index, (outbox, batch, first) in enumerate(flight):
+            self._flow.answered(cost, reply.credit, now())
+            for index, (outbox, batch, first) in enumerate(copies):
                 if outbox in self._active:
-                    self._answer(outbox, batch, first, failures.get(index), sets[index] if index < len(sets) else 0)
+                    self._answer(outbox, batch, first, reply.failures.get(index), reply.sets.get(index, 0))
             if not self._stalled:
                 self._pause = FIRST_PAUSE
                 self._watch.succeeded(door, self._kind)

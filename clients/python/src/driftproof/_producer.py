@@ -5,9 +5,9 @@ import contextlib
 from collections import deque
 from dataclasses import dataclass
 
-from ._door import NoAnswerError, PostponedError
+from ._door import PostponedError
 from ._doors import Doors
-from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, UnavailableError
+from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, NoAnswerError, UnavailableError
 from ._settings import check_name
 from ._slices import loops_slice
 from ._subjects import Data, check_events, put_events

@@ -1,21 +1,19 @@
 """Keeps a client away from the nodes whose certificates have been revoked."""
 
 import asyncio
-import contextlib
 import functools
 import hashlib
 import math
 import re
-import socket
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from typing import Any
 
-from ._names import Names
-from ._tasks import Tasks, now
+from ._names import Names, connect
+from ._tasks import now
 
 # A crowded door ends a handshake within 6 s, so one that is silent for _SILENT_AFTER is dead or paused.
-NEXT_IP_AFTER, _SILENT_AFTER, _HANDSHAKE_LIMIT = 0.1, 8.0, 20.0
+_SILENT_AFTER, _HANDSHAKE_LIMIT = 8.0, 20.0
 _WIDEST_SURVEY = 64
 
 
@@ -30,10 +28,12 @@ def holder_of(certificate: dict[str, Any]) -> str:
     return ""
 
 
-@functools.lru_cache(maxsize=2)
-def context_trusting(ca: bytes | None) -> ssl.SSLContext:
+@functools.lru_cache(maxsize=4)
+def context_trusting(ca: bytes | None, *protocols: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # like gRPC, trust a CA that is no root
+    if protocols:
+        context.set_alpn_protocols(protocols)
     if blocks := re.findall(rb"-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----", ca or b""):
         context.load_verify_locations(cadata=b"\n".join(blocks).decode())
     else:
@@ -75,41 +75,14 @@ class Revoked:
             for look in looks:
                 look.cancel()
 
-    @contextlib.asynccontextmanager
-    async def _connect(self, addr: str) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-        """Like gRPC, try a name's next address while the last is silent."""
-        host, _, port = addr.rpartition(":")
-        host, context = host.strip("[]").rstrip("."), context_trusting(self._read_ca())
-        dials = Tasks()
-        failure: OSError = socket.gaierror(f"cannot look up {host}")
-        made: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
-
-        async def dial(ip: str, delay: float) -> None:
-            nonlocal failure
-            await asyncio.sleep(delay)
-            try:
-                made.append(await asyncio.open_connection(ip, int(port), ssl=context, server_hostname=host))
-                dials.cancel()
-            except OSError as error:
-                failure = error
-
-        try:
-            for i, ip in enumerate(await self._names.ips(addr)):
-                dials.start(dial(ip, i * NEXT_IP_AFTER))
-            await dials.wait()
-            if not made:
-                raise failure
-            yield made[0]
-        finally:
-            dials.cancel()
-            for _, writer in made:
-                writer.transport.abort()
-
     async def holder_at(self, addr: str, limit: float = _HANDSHAKE_LIMIT) -> str | Exception:
         """gRPC shows a client no certificate, so this takes a handshake of its own."""
         checked = self._current()
         try:
-            async with asyncio.timeout(limit), self._connect(addr) as (_, writer):
+            async with (
+                asyncio.timeout(limit),
+                connect(addr, await self._names.ips(addr), context_trusting(self._read_ca())) as (_, writer),
+            ):
                 coded = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
                 holder = checked[ssl.DER_cert_to_PEM_cert(coded)] = holder_of(writer.get_extra_info("peercert"))
                 return holder

@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 from google.protobuf.message import Message
 
-from ._door import Door, NoAnswerError
+from ._door import Door
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, POLL_MS, Doors
 from ._errors import (
     BusyError,
@@ -21,6 +21,7 @@ from ._errors import (
     ConflictError,
     DriftproofError,
     LostError,
+    NoAnswerError,
     SessionEndedError,
     UnavailableError,
     exception_for,
@@ -91,6 +92,7 @@ class Session:
         self._doors, self._settings, self._dealt = doors, settings, dealt
         self._id = pb.Session()
         self._pipelines: dict[int, Pipeline] = {}
+        self._slot_sets = b""
         self._recalls = Recalls(settings.lease)
         self._have = self._heard = 0
         self._quickest = math.inf  # the round trip of a renewal
@@ -169,17 +171,33 @@ class Session:
     def pipeline_for(self, storage_set: int) -> Pipeline:
         if not (pipeline := self._pipelines.get(storage_set)):
             path = Path(self._settings.lease)
-            pipeline = Pipeline(self._doors, self.term, self.slice, path, storage_set, self._append_failed, self._moved)
+            pipeline = Pipeline(
+                self._doors, self.term, self.slice, path, storage_set, self._append_failed, self._moved, self._place
+            )
             self._pipelines[storage_set] = pipeline
-            self._start(pipeline.run(self._id))
+            self._start(pipeline.run(self._id, self._distance))
         return pipeline
 
     def _moved(self, outbox: Outbox, storage_set: int) -> None:
         self.leases[outbox.shard_id, outbox.token]._move(self.pipeline_for(storage_set))
 
+    def _place(self, slot_sets: bytes) -> None:
+        """Move each lease to the set that now has its slot. Its old one may have stopped, and never answer."""
+        if slot_sets != self._slot_sets:
+            self._slot_sets = slot_sets
+            for lease in self.leases.values():
+                to = self.pipeline_for(slot_sets[lease._slot] if lease._slot < len(slot_sets) else 0)
+                if to is not lease._pipeline:
+                    lease._pipeline.abandon(lease._outbox)
+                    lease._move(to)
+
+    def _distance(self) -> float:
+        """Return the time of the quickest renewal, as far as distance can explain it."""
+        return min(self._quickest, _FARTHEST_TRIP)
+
     def _period(self) -> float:
         """A far client has used up much of a short lease by the time that an answer comes, so it renews sooner."""
-        lease, distance = self._settings.lease, min(self._quickest, _FARTHEST_TRIP) if self._heard else 0
+        lease, distance = self._settings.lease, self._distance() if self._heard else 0
         return max(lease / 3 - distance / 2, lease / 6)
 
     async def _keep_renewing(self) -> None:
@@ -238,8 +256,13 @@ class Session:
                     raise SessionEndedError(f"the session was given up, since {ADVICE}")
 
     async def _watch(self) -> None:
+        """Keep asking for changes, except while the door would send notice of any."""
         while True:
-            await self._catch_up(await self._changes(POLL_MS))
+            frames = (await self._doors.watch.door()).frames
+            if frames.will_tell(self._id.secret, self._have):
+                await frames.news.wait()
+            else:
+                await self._catch_up(await self._changes(POLL_MS))
 
     async def _changes(self, wait_ms: int) -> pb.SessionUpdate:
         request = pb.ChangesRequest(session=self._id, have=self._have, wait_ms=wait_ms)

@@ -3,9 +3,8 @@
 import asyncio
 import random
 
-from ._door import NoAnswerError
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
-from ._errors import DriftproofError
+from ._errors import DriftproofError, NoAnswerError
 from ._outbox import Outbox
 from ._tasks import Tasks, log
 from .v1 import driftproof_pb2 as pb

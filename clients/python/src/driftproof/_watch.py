@@ -66,7 +66,7 @@ class Watch:
         self._reset()
         if door is self._standby:
             self._standby = None
-        door.separate_after(random.uniform(0, min(_LEISURE, self._lease / 3)))
+        door.settle_after(random.uniform(0, min(_LEISURE, self._lease / 3)))
         if old:
             log.debug("moved from the door %s to %s", old.addr, door.addr)
             old.leave()
@@ -194,7 +194,7 @@ class Watch:
 
     async def _probe(self, door: Door) -> Health:
         """While the probe is unanswered, the door counts as silent whenever it answers nothing else either."""
-        door.separate_after(0)  # or it might wait behind events
+        door.separate()  # or it might wait behind events
         began, probe = now(), asyncio.create_task(door.probe())
         race = self._tasks.start(self._race(door))
         try:
