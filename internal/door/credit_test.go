@@ -40,6 +40,14 @@ func TestCreditFallsWithABacklogAndIsBackWithItsEnd(t *testing.T) {
 	want("at first", send(100), 1, 65<<10)
 
 	const others, size = 40, 1000 << 10
+	share := bundler.Budget / others
+	grow := func(what string) {
+		doortest.Until(t, what, func() bool {
+			leader.Store(send(size))
+			return c.awaitAck() > 2*share
+		})
+	}
+	grow("it has grown with use")
 	held := send(size)
 	for range others {
 		other := r.greet()
@@ -47,15 +55,11 @@ func TestCreditFallsWithABacklogAndIsBackWithItsEnd(t *testing.T) {
 			t.Fatal("an append was refused")
 		}
 	}
-	share := bundler.Budget / others
-	want("with a backlog", held, 1, share)
+	want("with a backlog", held, share, share)
 	for range others {
 		leader.Store(<-leader.Bundles)
 	}
-	doortest.Until(t, "it is back", func() bool {
-		leader.Store(send(size))
-		return c.awaitAck() > 2*share
-	})
+	grow("it is back")
 }
 
 func TestOnlyACrowdIsToldHowLongTheDoorHeldItsAppends(t *testing.T) {

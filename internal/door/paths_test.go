@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/testing/doortest"
 )
 
 // pathRig is a door's port and a client's end of a path, between which the test carries the datagrams.
@@ -181,7 +182,9 @@ func TestTheRenewalsOfARevokedKeyDoNotReachTheLeader(t *testing.T) {
 		r.until("the door has the list", func() bool { return r.door.upstream.Barred(0) == (barred != nil) })
 		r.sender.Send(&pb.RenewRequest{Session: &pb.Session{Secret: uint64(1 + number)}, Number: 1}, 0)
 		packet := make([]byte, datagram.MaxSize)
-		r.arrive(packet[:must(r.far.Read(packet))], 1)
+		if r.arrive(packet[:must(r.far.Read(packet))], 1); barred != nil {
+			r.call(1, doortest.Renewal(1, 2))
+		}
 	}
 	var sent pb.Commands
 	if first := must(&sent, wire.ParseMessage((<-r.servers[0].Bundles).Body, &sent)).GetRequests()[0]; first.GetRenew().GetSession().GetSecret() != 2 {

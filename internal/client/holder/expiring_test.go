@@ -46,6 +46,7 @@ func TestASessionThatDatagramsKeepOrThatHasEndedIsNotExpiring(t *testing.T) {
 	h.answerFor(testLease)
 	for range 10 {
 		h.answerFor(7 * time.Second)
+		h.pass(h.session.Remaining() - testHold/3 - time.Millisecond) // with no answer
 		h.want("not expiring", h.core.doors.Expiring() == 0)
 	}
 	h.datagrams = nil

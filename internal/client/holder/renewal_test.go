@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -121,9 +122,10 @@ func TestACallThatThePathLosesIsSentAgainAndThenNeedsAConnection(t *testing.T) {
 }
 
 func TestAPathKeepsASessionOnlyWhileNothingNeedsTheConnection(t *testing.T) {
-	for _, waiting := range []string{"nothing", "a read", "a large append"} {
+	for i, waiting := range slices.Repeat([]string{"nothing", "a read", "a large append"}, 2) {
 		h, l := withPath(t)
-		h.core.doors.SetCrowd(true)
+		crowd := i < 3
+		h.core.doors.SetCrowd(crowd)
 		h.core.UseDatagrams(func(*pb.RenewRequest, int) {})
 		switch waiting {
 		case "a read":
@@ -145,7 +147,7 @@ func TestAPathKeepsASessionOnlyWhileNothingNeedsTheConnection(t *testing.T) {
 			}
 		}
 		h.want("held, while the silent connection has "+waiting, l.Held() == (waiting == "nothing") && h.boot.Sub(began) > longestStranding)
-		h.want("pools hear of it, while it has "+waiting, stranded == (waiting != "nothing"))
+		h.want("pools hear of it, while it has "+waiting, stranded == (waiting != "nothing" || !crowd))
 	}
 }
 

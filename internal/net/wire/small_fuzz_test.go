@@ -15,7 +15,8 @@ func FuzzSmallBodies(f *testing.F) {
 	f.Add(Credit{Mark: 1, Pause: 5000}.AppendTo(nil))
 	f.Add(LinkProbe{SentAt: 7, LastTrip: 9}.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if c, err := ParseCredit(body); err == nil && c.Bytes != MaxCredit && c.Pause != LongestPause && (c.Bytes > MaxCredit || c.Pause > LongestPause || !bytes.HasPrefix(body, c.AppendTo(nil))) {
+		if c, err := ParseCredit(body); err == nil && (c.Bytes > MaxCredit || c.Pause > LongestPause ||
+			c.Bytes != MaxCredit && c.Pause != LongestPause && !bytes.HasPrefix(body, c.AppendTo(nil))) {
 			t.Errorf("%x was read as %+v", body, c)
 		}
 		if held, err := ParseHeld(body); err == nil && !bytes.HasPrefix(body, AppendHeld(nil, held)) {
