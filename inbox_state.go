@@ -76,9 +76,9 @@ func (k *stateKeeper) restore(ctx context.Context, skipsTrimmed bool) error {
 
 // load leaves the state new if there is no whole snapshot that the cursor has reached.
 func (k *stateKeeper) load(ctx context.Context) error {
-	for {
+	for gone := ""; ; { // a snapshot that is trimmed meanwhile may have a successor, and one in a gap has none
 		info, err := k.client.Describe(ctx, k.stream)
-		if err != nil || len(info.Cursor) == 0 {
+		if err != nil || len(info.Cursor) == 0 || string(info.Cursor) == gone {
 			return err
 		}
 		var first, last, handled Seq
@@ -90,6 +90,7 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		}
 		data, err := k.readParts(ctx, first, last)
 		if _, trimmed := errors.AsType[*TrimmedError](err); trimmed {
+			gone = string(info.Cursor)
 			continue
 		} else if err != nil {
 			return err

@@ -100,7 +100,12 @@ final class StateKeeper {
           data.writeBytes(next(parts, stream).data());
         }
       } catch (TrimmedException gone) {
-        info = client.describe(stream);
+        // One that is trimmed meanwhile may have a successor, and one in a gap has none.
+        ShardInfo now = client.describe(stream);
+        if (now.cursor().coded.equals(info.cursor().coded)) {
+          return;
+        }
+        info = now;
         continue;
       }
       saved = handled;

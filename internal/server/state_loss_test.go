@@ -1,0 +1,73 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+var errStopped = errors.New("stopped")
+
+// countingState counts events, and refuses one.
+type countingState struct {
+	count  int
+	stopAt driftproof.Seq
+}
+
+func (s *countingState) Handle(e driftproof.Event) ([]driftproof.Item, error) {
+	if e.Seq == s.stopAt {
+		return nil, errStopped
+	}
+	s.count++
+	return nil, nil
+}
+
+func (s *countingState) MarshalBinary() ([]byte, error) { return []byte(strconv.Itoa(s.count)), nil }
+
+func (s *countingState) UnmarshalBinary(data []byte) (err error) {
+	s.count, err = strconv.Atoi(string(data))
+	return err
+}
+
+func TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.options.FanIn = 1000
+	c.restartHolders(func() {})
+	admin := c.client.Admin()
+	c.check(admin.PutInbox(c.ctx, driftproof.Inbox{Name: "in", Partitions: 1}))
+	c.check(admin.PutPool(c.ctx, driftproof.Pool{Name: "scans", Shards: 1, Partitions: 1, StartPaused: true}))
+	p, err := c.client.NewProducer(c.ctx, "in", driftproof.ProducerOptions{})
+	c.check(err)
+	c.check(p.Publish(c.ctx, make([]driftproof.Message, 100)...))
+	readUpTo := func(stopAt driftproof.Seq) {
+		t.Helper()
+		b, err := c.client.AcquireBlock(c.ctx, "scans", 0)
+		c.check(err)
+		state, ended := &countingState{stopAt: stopAt}, make(chan error, 1)
+		go func() { ended <- b.ReadInboxWithState("in", "state", state) }()
+		patient, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+		defer cancel()
+		select {
+		case err = <-ended:
+		case <-patient.Done():
+			t.Fatal("the block neither goes on nor fails")
+		}
+		if !errors.Is(err, errStopped) || state.count != int(stopAt)-1 {
+			t.Fatalf("before event %d the state counts %d: %v", stopAt, state.count, err)
+		}
+		c.check(b.Release(c.ctx))
+		c.check(admin.Erase(c.ctx)) // which seals
+	}
+	readUpTo(40)
+	c.check(c.write(1)) // so that only the second snapshot has a run to itself
+	readUpTo(50)
+	readUpTo(60)
+	c.check(c.write(1))
+	c.check(admin.Erase(c.ctx))
+	c.loseRuns("*-1e-*")
+	readUpTo(70)
+}
