@@ -635,3 +635,26 @@ message asks. The run fails if another object follows on from that one. Seeds 95
 | `TestFollowersHearOfTheLastCommitWhenTheLoadPauses` | Weaker. It allows three gaps from the commit, and not two and 2 ms from the pause. `TestAFollowerThatReadsHearsOfTheLastCommitAtOnce` is new |
 | `TestACallerWhoWaitsForEachAnswerIsSeldomHeld` | `TestACallerWhoWaitsForEachAnswerIsNeverHeld` |
 | The replica's `betweenBatches` | It still runs in the goroutine that applies, but between two jobs |
+
+## A second reading: the clients, the door and the datagrams
+
+Someone who wrote none of them compared each test that changed with the pace, the bulletins, the passes and the allowance, in `client`, `door`, `net`, `testing/client`, `stormsim` and `clients`.
+
+| Test | Verdict |
+| --- | --- |
+| `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | It had come to accept any credit up to the share, and began from a small one, so no fall was shown. The credit now grows first, and must fall to the share exactly |
+| `TestTheRenewalsOfARevokedKeyDoNotReachTheLeader` | It had moved from the path to copies, just as renewals moved to the path. It now sends both, and fails without the path's check |
+| `TestAPathKeepsASessionOnlyWhileNothingNeedsTheConnection` | It had been narrowed to a crowd. The other case is back, and shows that pools deal nothing to such a worker outside a crowd |
+| `TestASessionThatDatagramsKeepOrThatHasEndedIsNotExpiring` | It had lost its silence altogether. It now waits in silence up to the new bound, which is the last third of the hold |
+| `TestAFarClientGetsItsCreditInAFewRoundTrips` | **Weaker,** by design: at 500 ms a flight is five times the last, where three was the most. Far clients had no upper bound left, and now have six |
+| `FuzzSmallBodies` | It skipped both bounds if either field was at its own. It now always checks them |
+| `TestACrowdRenewsNoMoreOftenWhenAnswersStop`, and the deleted `TestAClientInACrowdRenewsOnItsConnection` and `TestAnOverloadedCrowdDialsOnlyForADoorThatIsQuickOrOneThatIsGone` | The first is as strict. The last had demanded that a long silence lets a crowd dial, and nothing took its place. [That cost leases](bugs/idle-worker-in-a-crowd-loses-its-lease-when-datagrams-stop.md), and two tests in `driver` now demand it |
+| `TestHandshakesGetTheirShareOfAnyNumberOfCores` | **Weaker,** by design. Handshakes no longer yield more to an overloaded or starved server |
+| `TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards` | It allows 15 s and an election, where 13 s and none were the target. That target is an expected failure again, so nothing is hidden |
+| `TestAHotShardKeepsItsRateBehindTheQueueOfACrowd` | It has lost its upper bound and its case with no crowd. `TestAFloodsQueueBehindTheDoorIsKeptUnderTheHorizon` and the bounds on memory in `TestTheCreditFollowsBandwidthTimesDelay` guard those |
+| The other tests that moved to `pace` | As strict, and the crowd's is stricter. They no longer pass through `holder`, whose own tests of credit and pauses cover the joint |
+| The deleted tests of backlogs that are not paced, and of losses that space packets | Their rules are gone |
+| `TestThePassesOfARevokedNodeEndAtOnce`, `TestABarEndsPassesAndPathsAtOnce` | Stricter about the revoked node. The reverse rule, that an old pass still keeps a lease, is gone. A worker whose door is dead or revoked now needs a connection for that |
+| `TestTheKeyWaitsForEnoughAnswers`, `TestAHandshakeThatWaitsSaysSoAndIsDroppedInTime`, and the known bugs that became ordinary tests | Stricter |
+| `TestAPathThatHasFailedTwiceIsLeftAtItsFirstSilence`, `TestLossHalvesWhatIsInFlightAndThenEndsThePath`, `TestPushBackResendsInOrderWithASmallerWindow` | As strict, for rules that give way sooner |
+| The rest in `holder`, `driver`, `door`, `testing/client` and `clients` | As strict. Only names, calls or the size of a large append changed. The simulation's costs gained one for bulletins, and none fell |
