@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // lapse returns for how long a session is left without a confirmation beyond its hold, in the next minute.
@@ -82,4 +83,31 @@ func TestAPatientWorkerInACrowdDialsWhenItsDoorDiesAndUDPIsBlocked(t *testing.T)
 		lapse := c.lapse()
 		c.want(lapse < lease/5, "it was suspended for %v, and the service would have ended its session", lapse)
 	})
+}
+
+func TestKnownBugACrowdLosesLeasesIfACertificateIsRevokedWhileAllGatewaysAreCutOff(t *testing.T) {
+	var longest time.Duration
+	repeat(t, 40, 3, 3, func(c *cluster) {
+		c.spread = 20 * time.Second
+		p := c.startWithDatagrams()
+		time.Sleep(2*lease + rand.N(lease))
+		c.set(cutOff, c.gateways...)
+		p.Learn(datagram.NewSecretOf(1), true)
+		p.barred.Store(true)
+		longest = max(longest, c.lapse())
+	})
+	knownbug.Expect(t, longest > 0, "an idle worker tries the other gateways before a server, until its lease has run out")
+}
+
+func TestKnownBugACrowdWithoutUDPLeavesADoorThatAnswersOnlyProbesLate(t *testing.T) {
+	var longest time.Duration
+	repeat(t, 20, 3, 3, func(c *cluster) {
+		c.spread = 20 * time.Second
+		p := c.startWithDatagrams()
+		time.Sleep(2*lease + rand.N(lease))
+		c.set(stuck, c.door())
+		p.blocked.Store(true)
+		longest = max(longest, c.lapse())
+	})
+	knownbug.Expect(t, longest > 0, "a worker is suspended before it leaves the door")
 }
