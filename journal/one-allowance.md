@@ -68,5 +68,5 @@ gateways' cores full, so we kept it. The full sizes were not run.
 
 Gone are the five judgements of overload, the blame of a path, the timers of copies and of side renewals, and the standby of a busy or slow client with
 datagrams. `holder.Core` went from 161 methods to 106, with the sender's rebuild. But the code is not smaller: failover and renewal had 1,728 lines
-and 50 constants, and have 2,193 and 51. A renewal still has five routes. The door keeps `shed.go` and the relay, which other clients need.
+and 50 constants, and have about 2,200 and 53. A renewal still has five routes. The door keeps `shed.go` and the relay, which other clients need.
 The connection's watch is still much as it was, beside the path's. One watch for both is the next thing to try.

@@ -5,15 +5,18 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A copy of a renewal goes past the client's path and connection, as a datagram to one door after another. It needs only the pass, so
 // no lease depends on a door that has the time to open a path. Without UDP, it takes a side connection to the same door. A copy is
 // the same renewal, with the same number and time, so the rules of validity.go hold for it unchanged.
 
-// From so many bytes in flight on, they can hold up a renewal on a slow link.
-const leastFlight = 8 << 10
+const (
+	// From so many bytes in flight on, they can hold up a renewal on a slow link.
+	leastFlight = 8 << 10
+	// The first side renewal follows after a sixth of the lease, and the next ones a tenth apart.
+	firstSideShare, sideShare = 6, 10
+)
 
 // UseDatagrams gives the core a way to send a renewal to any door. send has the rules of a Host's methods, and try counts a
 // session's copies since its last confirmation.
@@ -30,17 +33,14 @@ func (s *Session) sendCopy(r *pb.RenewRequest) {
 		c.sendDatagram(r, s.route.copies)
 		s.route.copies++
 	}
-	// A side connection costs a handshake, so it is only for every other try that may be stuck behind the client's own traffic.
-	stuck := c.doors.Receiving() || c.outgoing() >= leastFlight && c.doors.ArrivedUpTo() < s.firstLateAt()
-	if stuck && s.route.tries%2 == 1 && c.sendSideRenewal != nil && c.connected && !c.doors.PathWorks() && !c.doors.Leaderless() && !s.isStranded() {
+	// A side connection costs a handshake, so it is only for a renewal that has long been stuck behind the client's own traffic.
+	lateAt := s.route.awaitedAt
+	stuck := c.doors.Receiving() || c.outgoing() >= leastFlight && c.doors.ArrivedUpTo() < lateAt
+	due := c.now >= max(lateAt, s.route.sideAt).Add(s.duration/sideShare) && c.now >= lateAt.Add(s.duration/firstSideShare-c.distance()/2)
+	if stuck && due && c.sendSideRenewal != nil && c.connected && !c.doors.PathWorks() && !c.doors.Leaderless() && !s.isStranded() {
+		s.route.sideAt = c.now
 		c.sendSideRenewal(r)
 	}
-}
-
-// firstLateAt returns when the earliest renewal was sent that is not confirmed.
-func (s *Session) firstLateAt() clock.Instant {
-	v := &s.validity
-	return v.unanswered[slices.IndexFunc(v.unanswered, func(r renewal) bool { return r.number > v.heard })].sentAt
 }
 
 // CopyAnswered takes an authenticated answer to a copy. The renewal itself is still awaited, since that judges the client's door.

@@ -33,6 +33,8 @@ const (
 type route struct {
 	checkAt     clock.Instant
 	confirmedAt clock.Instant
+	awaitedAt   clock.Instant // of the first of the tries
+	sideAt      clock.Instant // of the latest side renewal
 	stranded    time.Duration
 	// tries and copies count those since the last confirmation.
 	tries, copies int
@@ -85,7 +87,9 @@ func (s *Session) renewBy(by way) *pb.RenewRequest {
 		return nil // Connected renews
 	}
 	v.number++
-	s.route.tries++
+	if s.route.tries++; s.route.tries == 1 {
+		s.route.awaitedAt = c.now
+	}
 	s.tell(Event{Kind: Renewing})
 	r := s.stamp(v.number)
 	request := &pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have,

@@ -63,3 +63,12 @@ func TestARenewalIsNotLeftBehindTheClientsOwnPages(t *testing.T) {
 	}
 	h.want("it is sent in both other ways before the lease's end", len(h.datagrams) >= 10 && sideRenewals >= 2, len(h.datagrams), sideRenewals)
 }
+
+func TestARenewalThatIsOnlyALittleLateUsesNoSideConnection(t *testing.T) {
+	h := newHarness(t)
+	h.fill(h.acquire("a"))
+	for h.session.LastRenewal() == 0 {
+		h.answerSideRenewalsFor(100*time.Millisecond, stillArriving)
+	}
+	h.want("none within a seventh of the lease", h.answerSideRenewalsFor(testLease/7, stillArriving) == 0)
+}
