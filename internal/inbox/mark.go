@@ -49,6 +49,12 @@ func (m Mark) In(in *pb.Inbox) Mark {
 	return m
 }
 
+// isJustBeforeLast reports whether a sender with no running checksum begins at the event before the inbox's last publish, and the inbox can
+// compare that. So it does if it sends a call again which began with the latest event.
+func (m Mark) isJustBeforeLast(in *pb.Inbox) bool {
+	return m.Sum == 0 && m.Number+1 == in.GetLastPublish() && in.GetEventBeforeLast() != 0 && in.GetSumBeforeLast() != 0
+}
+
 // added does not depend on where a sender cuts its publishes.
 func added(number uint64, messages []wire.Message) (sum uint64) {
 	for i, m := range messages {
@@ -129,6 +135,12 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 	if number := Opening(in.GetOpening()).Mismatch(at.Number, openingOf(at.Number, stored)); number != 0 {
 		return at, another(number)
 	}
+	if at.isJustBeforeLast(in) && len(stored) > 0 {
+		if sum(stored[0]) != in.GetEventBeforeLast() {
+			return at, another(at.Number)
+		}
+		at, stored = at.MovedTo(at.Number+1), stored[1:]
+	}
 	after := at.In(in).plus(len(stored), added(at.Number, stored))
 	if after.Epoch = in.GetEpoch(); after.Number == next && Differ(after.Sum, in.GetRunningSum()) {
 		return at, conflict("this producer has already published other events under some of its numbers up to %d: give new events a new id, or the numbers from %d on", next-1, next)
@@ -145,6 +157,8 @@ func Compared(in *pb.Inbox, from, to Mark) (bool, error) {
 		return true, nil
 	case from.In(in).Sum != 0, in.GetRunningSum() == 0: // version 7 doubts a producer that has none, unless a retry is all that it can send
 		return to.Number == next, nil
+	case from.isJustBeforeLast(in):
+		return to.Number == next || to.Number <= in.GetLastPublish(), nil
 	case max(from.Number, early) >= min(to.Number, next-1):
 		return true, nil
 	}

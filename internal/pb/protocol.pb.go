@@ -2206,8 +2206,10 @@ type Inbox struct {
 	// number. They are 0 before version 7.
 	LastPublish   uint64 `protobuf:"varint,13,opt,name=last_publish,json=lastPublish,proto3" json:"last_publish,omitempty"`
 	SumBeforeLast uint64 `protobuf:"fixed64,14,opt,name=sum_before_last,json=sumBeforeLast,proto3" json:"sum_before_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What last_sum was before that publish, or 0 if that is not known.
+	EventBeforeLast uint32 `protobuf:"fixed32,15,opt,name=event_before_last,json=eventBeforeLast,proto3" json:"event_before_last,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Inbox) Reset() {
@@ -2334,6 +2336,13 @@ func (x *Inbox) GetLastPublish() uint64 {
 func (x *Inbox) GetSumBeforeLast() uint64 {
 	if x != nil {
 		return x.SumBeforeLast
+	}
+	return 0
+}
+
+func (x *Inbox) GetEventBeforeLast() uint32 {
+	if x != nil {
+		return x.EventBeforeLast
 	}
 	return 0
 }
@@ -4609,7 +4618,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"\x8d\x03\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xb9\x03\n" +
 	"\x05Inbox\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1e\n" +
@@ -4629,7 +4638,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aopening\x18\v \x01(\fR\aopening\x12\x18\n" +
 	"\adoubted\x18\f \x01(\x04R\adoubted\x12!\n" +
 	"\flast_publish\x18\r \x01(\x04R\vlastPublish\x12&\n" +
-	"\x0fsum_before_last\x18\x0e \x01(\x06R\rsumBeforeLast\"\xbe\x01\n" +
+	"\x0fsum_before_last\x18\x0e \x01(\x06R\rsumBeforeLast\x12*\n" +
+	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +

@@ -150,8 +150,10 @@ func (ap *appender) publish(p *pool, a *wire.Append, place int) wire.Status {
 		if ap.m.has(summedPublishes) {
 			p.inbox.beginSum(&h)
 		}
+		before, _ := p.inbox.find(h.Producer) // judgePublish has found it
+		eventBefore := before.lastSum
 		if known := p.inbox.advance(&h, s.Number+uint64(a.Events())); ap.m.has(lastPublishes) {
-			known.last = lastPublish{s.Number, known.sum - h.Added}
+			known.last = lastPublish{s.Number, known.sum - h.Added, eventBefore}
 		}
 		ap.numberParts(p, &s, inbox.Token, place)
 	}
@@ -195,6 +197,7 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 		}
 		if m.has(lastPublishes) {
 			found.LastPublish, found.SumBeforeLast = cmp.Or(known.last.number, known.next), known.last.sumBefore
+			found.EventBeforeLast = known.last.eventBefore
 		}
 		if found.Doubted = known.doubted; known.doubted != 0 {
 			found.FirstSum++ // a Go client of 0.5.0 confirms repeats by itself, and this stops one that begins at 1

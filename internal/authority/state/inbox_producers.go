@@ -38,7 +38,10 @@ type producer struct {
 }
 
 // lastPublish lets the inbox compare a retry from a sender that knows no running checksum. It is zero before version 7.
-type lastPublish struct{ number, sumBefore uint64 }
+type lastPublish struct {
+	number, sumBefore uint64
+	eventBefore       uint32
+}
 
 func newProducers() producers {
 	return producers{records: make([]producer, 1), places: map[inbox.Producer]uint32{}, openings: map[inbox.Producer]inbox.Opening{}}
@@ -187,13 +190,13 @@ func (m *Machine) readRunningSums(d *decoder) {
 
 func (m *Machine) appendLastPublishes(b []byte) []byte {
 	for _, p := range m.allProducers {
-		b = varint.Append(b, p.last.number, p.last.sumBefore)
+		b = varint.Append(b, p.last.number, p.last.sumBefore, uint64(p.last.eventBefore))
 	}
 	return b
 }
 
 func (m *Machine) readLastPublishes(d *decoder) {
 	for _, p := range m.allProducers {
-		p.last = lastPublish{d.upTo(p.next), d.any()}
+		p.last = lastPublish{d.upTo(p.next), d.any(), d.uint32()}
 	}
 }
