@@ -1,7 +1,7 @@
 package server_test
 
 import (
-	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/locator"
-	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
@@ -41,6 +40,14 @@ func TestALostObjectOfWhichNoNodeHasTheIndexCostsNoEarlierEvent(t *testing.T) {
 	c, objects := withEvictedIndexes(t, bucket, 3)
 	c.readBack()
 	c.check(bucket.Delete(c.ctx, objects[1]))
+	c.check(bucket.Delete(c.ctx, indexCopyOf(objects[1])))
+	c.wantGaps(10, c.acceptGaps())
+}
+
+func TestALostObjectWhoseIndexIsOnlyInTheArchiveCostsNoEarlierEvent(t *testing.T) {
+	bucket := newBucket(t, t.TempDir())
+	c, objects := withEvictedIndexes(t, bucket, 3)
+	c.check(bucket.Delete(c.ctx, objects[1]))
 	c.wantGaps(10, c.acceptGaps())
 }
 
@@ -48,6 +55,7 @@ func TestALostObjectOfWhichOneNodeHasTheIndexCostsNoEarlierEvent(t *testing.T) {
 	bucket := newBucket(t, t.TempDir())
 	c, objects := withEvictedIndexes(t, bucket, 2)
 	c.check(bucket.Delete(c.ctx, objects[1]))
+	c.check(bucket.Delete(c.ctx, indexCopyOf(objects[1])))
 	c.wantGaps(10, c.acceptGaps())
 }
 
@@ -94,34 +102,20 @@ func TestABackupLeavesANodeThatWaitsForAnEvictedIndex(t *testing.T) {
 	}
 }
 
-// Every block is sound, and a node with the index would write the object again.
-func TestKnownBugADamagedIndexThatAllNodesHaveEvictedCostsItsWholeObject(t *testing.T) {
-	dir := t.TempDir()
-	c, objects := withEvictedIndexes(t, newBucket(t, dir), 3)
-	name := filepath.Join(dir, "test", objects[1])
-	object, err := os.ReadFile(name)
-	c.check(err)
-	info, _ := run.Identify(object)
-	index, err := run.Open(info, bytes.NewReader(object))
-	c.check(err)
-	object[index.IndexOffset()] ^= 1
-	c.whileStopped(func(*local.Node) { c.check(os.WriteFile(name, object, 0o600)) })
-	c.until("the object is found damaged", func() bool { return strings.Contains(strings.Join(c.verify().Problems, ""), "checksum") })
-	var refused bool
-	c.until("the loss is listed or refused", func() bool {
-		_, err := c.client.Admin().FindLoss(c.ctx)
-		refused = err != nil && strings.Contains(err.Error(), "move it out of the archive")
-		return refused || err == nil
-	})
-	if refused {
-		c.check(os.Remove(name))
-		c.wantGaps(10, c.acceptGaps())
-	}
-	knownbug.Expect(t, refused, "one bit in an evicted index costs all the events of its object")
+func TestALostObjectWithAnEvictedIndexHoldsUpNoReplacement(t *testing.T) {
+	c, isWaiting := replacingWithALostObject(t, "*-80e-*")
+	c.until("the replacement ends", func() bool { return !isWaiting() })
 }
 
-// A new node takes only the older runs from its ledger, and its peers have no index of this one to give it.
-func TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement(t *testing.T) {
+// Neither the peers nor the archive have an index to give the new node.
+func TestKnownBugALostObjectWithNoIndexHoldsUpAReplacement(t *testing.T) {
+	_, isWaiting := replacingWithALostObject(t, "*-80e-*", "*-80e-*.index-copy")
+	time.Sleep(8 * time.Second)
+	knownbug.Expect(t, isWaiting(), "the replacement waits")
+}
+
+// replacingWithALostObject begins to replace a node, once the archive has lost an object and some other files.
+func replacingWithALostObject(t *testing.T, object string, others ...string) (_ *historyCluster, isWaiting func() bool) {
 	c, objects := archivingSet(t, 3)
 	c.check(c.write(10))
 	c.seal(c.options.FanIn + 1)
@@ -129,7 +123,11 @@ func TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement(t *testing.T) {
 		return !slices.ContainsFunc(c.holders, func(n *local.Node) bool { return len(c.files(n, "*-80e-*.index")) == 0 })
 	})
 	c.evictEverywhere()
-	c.archiveAndLose(objects, "*-80e-*")
+	c.archiveAndLose(objects, object)
+	for _, pattern := range others {
+		lost, err := filepath.Glob(filepath.Join(objects, pattern))
+		c.check(errors.Join(err, os.Remove(lost[0])))
+	}
 	c.whileStopped(func(*local.Node) {})
 	fresh, err := c.layout.AddStorage()
 	c.check(err)
@@ -137,8 +135,9 @@ func TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement(t *testing.T) {
 	old := c.holders[0].ID
 	_, err = c.client.Admin().ReplaceStorageNode(c.ctx, old, driftproof.StorageNode{ID: fresh.ID, PeerAddr: fresh.Peer})
 	c.check(err)
-	time.Sleep(8 * time.Second)
-	all, err := c.client.Admin().Sets(c.ctx)
-	c.check(err)
-	knownbug.Expect(t, slices.ContainsFunc(all[1].Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == old }), "the replacement waits")
+	return c, func() bool {
+		all, err := c.client.Admin().Sets(c.ctx)
+		c.check(err)
+		return slices.ContainsFunc(all[1].Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == old })
+	}
 }

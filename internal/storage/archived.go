@@ -86,6 +86,7 @@ func (a archivedSet) Suspect(failed *run.Error)             { a.s.repairer.Suspe
 func (a archivedSet) AllowErasure(index uint64) error       { return a.s.allowErasure(index) }
 func (a archivedSet) Install(d ...*catalog.Draft) error     { return a.s.install(d...) }
 func (a archivedSet) IsClean(index uint64, r run.Info) bool { return a.s.erasure.isClean(index, r) }
+func (a archivedSet) HasRoom(bytes int64) bool              { return a.s.hasRoomBeside(nil, bytes+Reserve) }
 func (a archivedSet) MayShare(index uint64, r catalog.Run) bool {
 	return a.s.erasure.mayShare(index, r)
 }

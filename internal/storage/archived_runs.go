@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/archiver"
@@ -9,7 +10,7 @@ import (
 )
 
 // A node that lacks a stretch of old history, as on a new disk, takes the archived runs from its ledger, and copies nothing of them.
-// See journal/a-year-of-objects.md.
+// That is only for runs whose indexes the archive has twice. It fetches the index of any other. See journal/a-year-of-objects.md.
 
 // recordedAtOnce bounds how long a new run waits for the folder.
 const recordedAtOnce = 4096
@@ -22,19 +23,26 @@ func (s *set) mayRecord(r catalog.Run) bool {
 // comingFromLedger returns the end of the old archived runs while the node has yet to record them, and otherwise 0. It records the oldest first.
 // Meanwhile it asks no peer for that stretch, whose list is long.
 func (s *set) comingFromLedger() uint64 {
-	if old := archiver.Old(s.archiver.Committed()); len(old) > 0 && s.mayRecord(old[len(old)-1]) {
+	if old := archiver.Old(s.archiver.Committed()); len(old) > 0 && old[len(old)-1].Through > s.recorded.Load() && s.mayRecord(old[len(old)-1]) {
 		return old[len(old)-1].Through
 	}
 	return 0
 }
 
-func (a archivedSet) Record(committed catalog.Runs) error {
+func (a archivedSet) Record(ctx context.Context, committed catalog.Runs) error {
 	s := a.s
 	lacking := slices.DeleteFunc(slices.Clone(committed), func(r catalog.Run) bool { return !s.mayRecord(r) })
-	for batch := range slices.Chunk(lacking, recordedAtOnce) {
+	copied, err := s.archiver.WithIndexCopy(ctx, lacking)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(copied, recordedAtOnce) {
 		if err := s.recordArchived(batch); err != nil {
 			return err
 		}
+	}
+	if len(lacking) > 0 {
+		s.recorded.Store(lacking[len(lacking)-1].Through)
 	}
 	return nil
 }

@@ -123,7 +123,9 @@ func (s *set) checkObjects(ctx context.Context, within run.Extent) error {
 		if r.Events > 0 {
 			err = s.archiver.Reach(ctx, r)
 			if err == nil && (len(members) == 0 || members[hash(r.After)%uint64(len(members))].GetId() == s.cfg.ID) {
-				err = s.archiver.Verify(ctx, r.Info)
+				if err = s.archiver.Verify(ctx, r.Info); err == nil && s.catalog.Has(r) {
+					err = s.archiver.CheckIndexCopy(ctx, r)
+				}
 			}
 		}
 		if now, _ := next(r.After); err == nil {

@@ -79,15 +79,9 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 	return nil
 }
 
-// evictIndex empties the index of an archived run, once the object's own has read back sound. Until then it may be the only one.
+// evictIndex empties the index of an archived run, once two copies in the archive have read back sound.
 func (s *set) evictIndex(ctx context.Context, r catalog.Run) error {
-	stored, err := run.OpenObject(r.Info, s.archiver.Object(ctx, r.Info, true))
-	if err == nil {
-		err = stored.Verify(ctx, nil)
-	}
-	if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
-		s.repairer.Suspect(failed)
-	}
+	err := s.archiver.KeepIndexTwice(ctx, r.Info)
 	if err = cmp.Or(err, s.allow(func(l *layout) bool { return r.Through <= l.chain.Sealed && s.node.atVersion7() })); err != nil {
 		return err
 	}

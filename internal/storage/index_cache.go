@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -27,6 +28,8 @@ const (
 	cacheEvery = time.Second
 	// After a failure, the pause doubles up to this.
 	longestCachePause = time.Minute
+	// The copies of evicted indexes are listed after so many of the scrub's pauses, which is six hours.
+	scrubPausesPerListing = 36
 	// leastFileBytes is what the smallest file takes on a disk.
 	leastFileBytes = 4 << 10
 )
@@ -50,12 +53,17 @@ type indexCache struct {
 	inherited uint64
 	// fitted is the room for which nothing is left to do among the runs seen, or 0.
 	fitted int64
+	// restored is the archiver's count at the last look.
+	restored uint64
+	// listedAt is when the copies of the evicted indexes were last all there, and listedIn what the node then knew of the places.
+	listedAt clock.Instant
+	listedIn *pb.ArchivePlaces
 }
 
 func (s *set) keepIndexCache() {
 	c, ctx := indexCache{set: s}, priority.Background(s.ctx, s.upkeepIsLate)
 	for pause := cacheEvery; clock.Sleep(ctx, s.cfg.Clock, pause) == nil; {
-		if !s.node.archive.Any() || s.allowIfCurrent() != nil || c.fit(ctx) == nil {
+		if !s.node.archive.Any() || s.allowIfCurrent() != nil || errors.Join(c.fit(ctx), c.copyAgain(ctx)) == nil {
 			pause = cacheEvery
 		} else {
 			pause = min(2*pause, longestCachePause)
@@ -66,6 +74,9 @@ func (s *set) keepIndexCache() {
 // look notes the sizes of the files that are new.
 func (c *indexCache) look() error {
 	runs := c.runs()
+	if restored := c.archiver.Restored(); restored != c.restored {
+		c.restored, c.all, c.seen = restored, nil, nil
+	}
 	if catalog.Same(runs, c.all) {
 		return nil
 	}
@@ -109,7 +120,7 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 		if room >= 0 {
 			room, err = c.keep(ctx, r, room)
 		}
-		if room < 0 && c.held[r] > 0 && behind && located < r.Through && r.Through <= c.inherited {
+		if room < 0 && c.held[r] > 0 && (behind && located < r.Through && r.Through <= c.inherited || !c.archiver.MayIndex(r.Info)) {
 			waits = true
 		} else if room < 0 && c.held[r] > 0 {
 			if err = c.evictIndex(ctx, r); err == nil {
@@ -117,7 +128,7 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 			}
 		}
 		// One lost object holds up no other, but an outage is not met once for each run.
-		if failure = cmp.Or(failure, err); err != nil && !errors.Is(err, fs.ErrNotExist) && !archiver.IsDamage(err) {
+		if failure = cmp.Or(failure, err); mayBeOutage(err) {
 			break
 		}
 	}
@@ -125,6 +136,30 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 		c.fitted = share
 	}
 	return failure
+}
+
+func mayBeOutage(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !archiver.IsDamage(err)
+}
+
+// copyAgain has the node that leads write the missing copies of the indexes that it has evicted, as after the archive was put back without them.
+func (c *indexCache) copyAgain(ctx context.Context) error {
+	places, now := c.node.archive.Known(), c.cfg.Clock.Now()
+	if !c.archiver.Leads() || len(c.held) == len(c.seen) || places == c.listedIn && now.Sub(c.listedAt).Abs() < scrubPausesPerListing*c.cfg.ScrubPause {
+		return nil
+	}
+	evicted := slices.DeleteFunc(slices.Clone(c.seen), func(r catalog.Run) bool { return c.held[r] > 0 })
+	copied, err := c.archiver.WithIndexCopy(ctx, evicted)
+	if err != nil {
+		return err
+	}
+	for _, r := range archiver.Unmatched(evicted, copied) {
+		if err := c.archiver.CheckIndexCopy(ctx, r); mayBeOutage(err) {
+			return err
+		}
+	}
+	c.listedAt, c.listedIn = now, places
+	return nil
 }
 
 // keep fetches a run's index if that is missing and fits. It returns the room that is left, which is negative if it does not fit.

@@ -178,6 +178,9 @@ func TestANewDiskTakesTheOldArchivedRunsFromTheLedger(t *testing.T) {
 	t.Parallel()
 	const objects = 100
 	n, bucket, r := withManyObjects(t, objects)
+	for _, archived := range n.runs() {
+		must(t, n.archiver.KeepIndexTwice(t.Context(), archived.Info))
+	}
 	n.shut()
 	fs := newMem(2)
 	n.fs, n.options.IndexCache = fs, 1

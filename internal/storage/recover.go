@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -152,6 +153,14 @@ func (a recoveredArchive) Objects(ctx context.Context) (objects []run.Info, _ er
 
 func (a recoveredArchive) Object(ctx context.Context, info run.Info) io.ReaderAt {
 	return a.s.archiver.Object(ctx, info, true)
+}
+
+func (a recoveredArchive) AroundDamage(ctx context.Context, info run.Info) (io.ReaderAt, error) {
+	return a.s.archiver.AroundDamage(ctx, info)
+}
+
+func (a recoveredArchive) RestoreIfDamaged(ctx context.Context, r catalog.Run) error {
+	return a.s.archiver.RestoreIfDamaged(ctx, r)
 }
 
 func (a recoveredArchive) Lost(ctx context.Context, read error) bool {

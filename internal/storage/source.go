@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -186,6 +187,9 @@ func (s *set) attempt(ctx context.Context, job func(*layout) error) error {
 		if ofRun {
 			if r, _ := s.catalog.Runs().Next(failed.Run.After); try == tries || r.Info == failed.Run && slices.Contains(l.runs, r) {
 				s.repairer.Suspect(failed)
+				if try < tries && failed.InObject && !failed.InBlock && archiver.IsDamage(failed) && s.archiver.RestoreIndex(ctx, r) == nil {
+					continue
+				}
 				return err
 			}
 			s.runsChanged() // the catalog is a moment ahead of the layout

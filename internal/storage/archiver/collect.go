@@ -74,13 +74,16 @@ func (ar *Archiver) collect(ctx context.Context, ledger ledgerRuns) error {
 			} else if ours && isProbe(info) {
 				needless[name] = cmp.Or(c.needless[name], now+probeGrace.Milliseconds()) // its node may still be using it
 			}
+			if a, _ := archived.Next(info.After); isIndexCopy(name) && a.Info == info {
+				continue
+			}
 			// Other names with a committed run's stem are left over from broken uploads.
 			if a, ok := archived.Next(info.After); ours && ok && name != ar.ObjectName(a.Info) && (a.Info == info || ar.replaces(a.Info, info)) {
 				if _, seen := c.needless[name]; !seen && info.After < erased && !slices.Contains(committed, info.Name()) {
 					c.late[name] = true
 				}
 				needless[name] = cmp.Or(c.needless[name], now)
-			} else if ours && c.uploadFailed && name != ar.ObjectName(info) && ar.holdsLocally(info) {
+			} else if ours && c.uploadFailed && name != ar.ObjectName(info) && !isIndexCopy(name) && ar.holdsLocally(info) {
 				needless[name] = cmp.Or(c.needless[name], now)
 			}
 		}

@@ -101,7 +101,9 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64, first func(wir
 		a, covered := archived.Next(info.After)
 		switch {
 		case !ours || !dirty(name) || err != nil:
-		case name != ar.ObjectName(info): // a broken upload, or one that must fail now
+		case isIndexCopy(name) && covered && a.Info == info && !ar.isAllTrimmed(info): // it goes once its run is superseded
+			clean = false
+		case name != ar.ObjectName(info): // a needless copy of an index, a broken upload, or one that must fail now
 			clean, err = false, ar.deleteObject(ctx, name, successors{}) // it may have ended since the listing
 		case covered && (a.Info == info || ar.replaces(a.Info, info)):
 			clean = false

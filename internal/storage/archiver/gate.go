@@ -19,6 +19,7 @@ func (ar *Archiver) allowIfCurrent() error {
 
 // deleteObject deletes an object from every place, unless it is that of a committed run that no other supersedes.
 // The caller has found that it is superseded, or that it is left over from a broken upload. A probe holds nothing.
+// The copy of an index stays for as long as its run counts and has a kept event.
 func (ar *Archiver) deleteObject(ctx context.Context, name string, checked successors) error {
 	info, ours := ar.ParseObject(name)
 	if err := ar.checkSuccessor(ctx, name, checked); err != nil {
@@ -26,6 +27,9 @@ func (ar *Archiver) deleteObject(ctx context.Context, name string, checked succe
 	}
 	return ar.deleteIf(ctx, name, func(state *pb.SetState) bool {
 		a, covered := ar.ledger.of(state).counting.Next(info.After)
+		if isIndexCopy(name) && covered && a.Info == info {
+			return ours && ar.isAllTrimmed(info)
+		}
 		return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
 	})
 }

@@ -116,7 +116,11 @@ func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
 	if err := ar.Verify(ctx, info); err != nil {
 		return err
 	}
-	name := ar.ObjectName(info)
+	return ar.checkListedAndSynced(ctx, ar.ObjectName(info))
+}
+
+// checkListedAndSynced fails unless one listing shows an object beside the cluster's claim, and it is synced.
+func (ar *Archiver) checkListedAndSynced(ctx context.Context, name string) error {
 	places, err := ar.cfg.Places.holding()
 	for i, at := range slices.Backward(places) { // so a place that was left need not answer for a new upload
 		if names, err := ar.listPlace(ctx, at, i < len(places)-1, archive.Around(name)); err != nil {

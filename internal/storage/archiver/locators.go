@@ -73,41 +73,48 @@ func (s Locators) Open(ctx context.Context, name string) io.ReaderAt {
 }
 
 // MayIndex is false from when this node hears of an erasure until that has ended, unless the run has been found clean.
-func (s Locators) MayIndex(r run.Info) bool {
-	e := s.state().GetErasure()
-	return e.GetIndex() <= e.GetDone() || s.set.IsClean(e.GetIndex(), r)
+func (ar *Archiver) MayIndex(r run.Info) bool {
+	e := ar.state().GetErasure()
+	return e.GetIndex() <= e.GetDone() || ar.set.IsClean(e.GetIndex(), r)
 }
 
-// Writer has each upload ask the node's own ledger, which an erasure waits for, and a majority, in case the node has been removed.
+// Writer implements locator.Store.
 func (s Locators) Writer(ctx context.Context, from []run.Info) func(string, *io.SectionReader) error {
-	done := s.state().GetErasure().GetDone() // what that has erased was in no object that could still be read
+	upload := s.uploader(ctx, from)
+	return func(name string, data *io.SectionReader) error { return upload(s.prefix()+name, data) }
+}
+
+// uploader is for what is made from the objects of some runs. It has each upload ask the node's own ledger, which an erasure waits for,
+// and a majority, in case the node has been removed.
+func (ar *Archiver) uploader(ctx context.Context, from []run.Info) func(string, *io.SectionReader) error {
+	done := ar.state().GetErasure().GetDone() // what that has erased was in no object that could still be read
 	check := func(erasure uint64) error {
-		if erasure > done && slices.ContainsFunc(from, func(r run.Info) bool { return !s.set.IsClean(erasure, r) }) {
-			return errors.New("the locator may tell of events that are being erased")
+		if erasure > done && slices.ContainsFunc(from, func(r run.Info) bool { return !ar.set.IsClean(erasure, r) }) {
+			return errors.New("the upload may tell of events that are being erased")
 		}
 		return nil
 	}
 	agrees := func(ctx context.Context, peer *pb.Member) error {
-		erased, err := s.set.AskErased(ctx, peer)
+		erased, err := ar.set.AskErased(ctx, peer)
 		if err != nil {
 			return err
 		}
 		return check(erased)
 	}
 	ask := func() error {
-		if err := errors.Join(s.allowIfCurrent(), check(s.state().GetErasure().GetIndex())); err != nil {
+		if err := errors.Join(ar.allowIfCurrent(), check(ar.state().GetErasure().GetIndex())); err != nil {
 			return err
 		}
-		return s.askMajority(ctx, "too few other nodes agree to the upload", agrees)
+		return ar.askMajority(ctx, "too few other nodes agree to the upload", agrees)
 	}
 	return func(name string, data *io.SectionReader) error {
-		to, err := s.cfg.Places.current()
+		to, err := ar.cfg.Places.current()
 		if err != nil {
 			return err
 		} else if to.ArchivePlace == nil {
 			return errNotAttached
 		}
-		return s.cfg.Places.send(ctx, to, s.prefix()+name, io.NewSectionReader(&guardedUpload{file: data, clock: s.cfg.Clock, ask: ask}, 0, data.Size()))
+		return ar.cfg.Places.send(ctx, to, name, io.NewSectionReader(&guardedUpload{file: data, clock: ar.cfg.Clock, ask: ask}, 0, data.Size()))
 	}
 }
 

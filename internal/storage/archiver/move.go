@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -80,7 +81,14 @@ func (p *Places) Empty(ctx context.Context, left, current *pb.ArchivePlace, comm
 // moveUnlisted asks by name for the committed objects that have not arrived, since a listing may leave some out. It returns those that the old place lacks too.
 func (p *Places) moveUnlisted(ctx context.Context, from, to place, committed []string) (missing []string, _ error) {
 	arrived, err := to.List(ctx)
-	for _, name := range lacking(committed, arrived) {
+	wanted := committed
+	if !from.IsFolder() { // whose answer by name is that of its listing
+		wanted = slices.Clone(committed)
+		for _, name := range committed {
+			wanted = append(wanted, strings.TrimSuffix(name, path.Ext(name))+IndexCopyExt)
+		}
+	}
+	for _, name := range lacking(wanted, arrived) {
 		if err != nil {
 			break
 		} else if err = from.Find(ctx, name); errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +97,7 @@ func (p *Places) moveUnlisted(ctx context.Context, from, to place, committed []s
 			err = p.moveObject(ctx, from, to, name)
 		}
 	}
-	return missing, err
+	return slices.DeleteFunc(missing, isIndexCopy), err // not every run has one
 }
 
 // emptyOnce deals with what one listing shows. An upload shows in a place before it looks whether that is open. So either it is
@@ -161,6 +169,10 @@ func (p *Places) moveObject(ctx context.Context, from, to place, name string) er
 		if err := p.copyObject(ctx, from, to, name, info); err != nil {
 			return err
 		}
+	} else if isIndexCopy(name) {
+		if err := p.moveIndexCopy(ctx, from, to, name, info); err != nil {
+			return err
+		}
 	}
 	if err := from.deleteMoved(ctx, name); err != nil {
 		return fmt.Errorf("%w: %w", errUnmovable, err)
@@ -186,6 +198,11 @@ func (p *Places) copyObject(ctx context.Context, from, to place, name string, in
 	if err != nil {
 		return err
 	}
+	return p.checkArrived(ctx, to, name)
+}
+
+// checkArrived fails unless an open place lists an object, and has synced it.
+func (p *Places) checkArrived(ctx context.Context, to place, name string) error {
 	names, err := to.listWith(ctx, p.cfg.Clock, name)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"io"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -21,7 +22,7 @@ func (ar *Archiver) Objects(ctx context.Context) (all []Listed, _ error) {
 	}
 	names, err := ar.listOwn(ctx)
 	for _, name := range names {
-		if info, ours := ar.ParseObject(name); ours && info.Events > 0 {
+		if info, ours := ar.ParseObject(name); ours && info.Events > 0 && !strings.Contains(name, IndexCopyExt) {
 			all = append(all, Listed{name, info, object{ar.cfg.Places, ctx, name, info.Bytes, scan}})
 		}
 	}

@@ -68,6 +68,7 @@ func (ar *Archiver) scrubObject(ctx context.Context, r catalog.Run, pace func(in
 		ar.set.Suspect(failed)
 	} else if err == nil {
 		ar.CheckIndex(ctx, r)
+		_ = ar.CheckIndexCopy(ctx, r) // the next pass tries again, and a verification reports it
 	}
 }
 

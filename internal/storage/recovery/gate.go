@@ -80,7 +80,7 @@ func (e *entry) cut(objects []object) error {
 // takeIndex makes an object one of the node's runs, so that it is cut like the others.
 func (e *entry) takeIndex(o object) error {
 	return e.install(func(dst io.Writer) (catalog.Run, error) {
-		_, err := io.Copy(dst, io.NewSectionReader(e.Archive.Object(e.ctx, o.Info), o.IndexOffset(), o.Bytes-o.IndexOffset()))
+		_, err := io.Copy(dst, o.IndexBytes())
 		return o.Run, err
 	})
 }

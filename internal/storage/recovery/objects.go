@@ -62,9 +62,11 @@ func hasEnd(ends []run.Cut, r catalog.Run) bool {
 }
 
 // open reads all of an object that this node has not checked before.
-func (e *entry) open(o *object) (err error) {
-	bytes := e.Archive.Object(e.ctx, o.Info)
-	if o.Reader, err = run.Open(o.Info, bytes); err != nil || e.Catalog.Has(o.Run) {
+func (e *entry) open(o *object) error {
+	bytes, err := e.Archive.AroundDamage(e.ctx, o.Info)
+	if err != nil {
+		return err
+	} else if o.Reader, err = run.Open(o.Info, bytes); err != nil || e.Catalog.Has(o.Run) {
 		return err
 	}
 	return o.Verify(e.ctx, bytes)

@@ -108,6 +108,9 @@ type Archive interface {
 	// Objects lists the set's runs there. A node that has no archive has none.
 	Objects(context.Context) ([]run.Info, error)
 	Object(context.Context, run.Info) io.ReaderAt
+	// AroundDamage is Object, with the second copy in the place of a damaged index. RestoreIfDamaged puts that in the run's empty file.
+	AroundDamage(context.Context, run.Info) (io.ReaderAt, error)
+	RestoreIfDamaged(context.Context, catalog.Run) error
 	// Lost reports whether a failure to read an object shows that it is missing or damaged, as an outage does not.
 	Lost(context.Context, error) bool
 }

@@ -43,6 +43,11 @@ func (e *entry) rollForward(runs catalog.Runs, objects []object) error {
 	tasks.SetLimit(max(e.Cores, 1))
 	for _, r := range runs {
 		tasks.Go(func() error {
+			if !e.Catalog.HasIndex(r) {
+				if err := e.Archive.RestoreIfDamaged(e.ctx, r); err != nil {
+					return err
+				}
+			}
 			h, err := e.Catalog.Hold(r)
 			if err == nil {
 				defer h.Release()

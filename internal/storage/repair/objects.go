@@ -11,13 +11,14 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// An object whose index is damaged has lost nothing while a node has that index. The node joins the two into a whole copy on its disk,
+// An object whose index is damaged has lost nothing while a node has that index, or can get its second copy.
+// The node joins the two into a whole copy on its disk,
 // which the archiver then puts back like that of any lost object. See journal/bugs/object-with-a-damaged-index-is-never-repaired.md.
 
 // MendObjects makes those copies.
 func (rp *Repairer) MendObjects(ctx context.Context) {
 	for _, r := range rp.Archiver.DamagedInIndex() {
-		if !slices.Contains(rp.Set.Settled(), r) || rp.Suspects(r) || !rp.Catalog.HasIndex(r) {
+		if !slices.Contains(rp.Set.Settled(), r) || rp.Suspects(r) || !rp.Catalog.HasIndex(r) && rp.Archiver.RestoreIndex(ctx, r) != nil {
 			continue
 		}
 		// Any failure leaves the object in the status. Damage in a block also ends the tries.

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/archiver"
@@ -74,8 +75,8 @@ func (s *Node) surveyUnfetched(ctx context.Context, l Layout, yield func(Holding
 	return nil
 }
 
-// forgetUnindexed drops the runs whose objects are lost, and of which the node has no index either. It has nothing of them but their
-// names, so it is then like a node that has never fetched them.
+// forgetUnindexed drops the runs whose objects are lost, and of which neither the node nor the archive has the index. It has nothing of
+// them but their names, so it is then like a node that has never fetched them.
 func (s *Node) forgetUnindexed(ctx context.Context) error {
 	unindexed := slices.DeleteFunc(slices.Clone(s.Set.Runs()), s.Catalog.HasIndex)
 	if len(unindexed) == 0 {
@@ -91,7 +92,9 @@ func (s *Node) forgetUnindexed(ctx context.Context) error {
 			continue
 		}
 		var state ObjectState
-		if state, err = s.objectState(ctx, s.Archiver.Find(ctx, r.Info)); err == nil && state != ObjectFound {
+		if state, err = s.objectState(ctx, s.Archiver.Find(ctx, r.Info)); err != nil || state == ObjectFound {
+			continue
+		} else if err = s.Archiver.RestoreIndex(ctx, r); errors.Is(err, archiver.ErrNoIndexCopy) {
 			err = s.Set.Forget(r)
 		}
 	}

@@ -90,6 +90,8 @@ func (s *Node) findDamage(ctx context.Context, r catalog.Run) error {
 		return nil
 	} else if !r.Archived {
 		return ctx.Err()
+	} else if err := s.Archiver.RestoreIfDamaged(ctx, r); err != nil {
+		return err
 	} else if s.Archiver.CheckIndex(ctx, r); s.Archiver.Reach(ctx, r) != nil {
 		return ctx.Err()
 	}
@@ -186,7 +188,7 @@ func (s *Node) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, arch
 		}
 	}
 	if failed, ok := errors.AsType[*run.Error](spans.Err()); ok && failed.InObject && archiver.IsDamage(failed) {
-		return pb.Errorf(pb.Code_CODE_REFUSED, "the index of the object %s is damaged, and this node has no copy of it. Put back a sound object, or move it out of the archive to give it up",
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the index of the object %s is damaged, and neither this node nor the archive has a copy of it. Put back a sound object, or move it out of the archive to give it up",
 			s.Archiver.ObjectName(r.Info))
 	} else if err := errors.Join(spans.Err(), ctx.Err()); err != nil {
 		return err

@@ -89,7 +89,8 @@ func (w *world) awaitMove(c *driftproof.Client) {
 		folders := map[string]bool{}
 		for _, name := range w.archive.Files() {
 			_, _, isLocator := locatorOf(name)
-			if r, _ := parseObject(name); (r.Events > 0 || isLocator) && strings.Contains(name, "@"+w.cluster.id) {
+			_, isCopy := indexCopyOf(name)
+			if r, _ := parseObject(name); (r.Events > 0 || isLocator || isCopy) && strings.Contains(name, "@"+w.cluster.id) {
 				folders[path.Dir(name)] = true
 			}
 		}

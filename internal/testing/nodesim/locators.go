@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -29,8 +30,16 @@ func locatorOf(file string) (name, whole string, ok bool) {
 	return name, whole, name != ""
 }
 
+// indexCopyOf returns the run of whose index a file is the second copy.
+func indexCopyOf(file string) (catalog.Run, bool) {
+	if stem, ok := strings.CutSuffix(file, archiver.IndexCopyExt); ok {
+		return parseObject(stem + ".run")
+	}
+	return catalog.Run{}, false
+}
+
 // watchLocators is called before an erasure. What it returns is called after that, and fails if any object is left of a
-// locator that names a run with an erased event.
+// locator that names a run with an erased event, or a copy of such a run's index.
 func (w *world) watchLocators() (check func()) {
 	var before *disk.Mem
 	w.locked(func() { before = w.archive.Clone() })
@@ -52,6 +61,9 @@ func (w *world) watchLocators() (check func()) {
 			}
 		}
 		for _, file := range after.Files() {
+			if r, isCopy := indexCopyOf(file); isCopy && dirty[r.Info] && strings.Contains(file, "@"+w.cluster.id) {
+				w.failf("erasure: the archive still has %s", file)
+			}
 			if _, whole, _ := locatorOf(file); stale[whole] != "" && strings.Contains(file, "@"+w.cluster.id) {
 				w.failf("erasure: the archive still has %s, which was made from %s", file, stale[whole])
 			}

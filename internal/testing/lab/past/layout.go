@@ -142,7 +142,8 @@ func (s *Stored) Place(ctx context.Context, cluster string, put func(key string,
 	for _, suffix := range []string{"", ".open"} {
 		put(fmt.Sprintf("%s/claim.%016x%s", cluster, claim, suffix), []byte("A made-up claim.\n"))
 	}
-	if err := s.putLocators(ctx, func(name string, data []byte) { put(cluster+"/"+name, data) }); err != nil {
+	putOwn := func(name string, data []byte) { put(cluster+"/"+name, data) }
+	if err := errors.Join(s.putLocators(ctx, putOwn), s.putIndexCopies(putOwn)); err != nil {
 		return err
 	}
 	for _, folder := range folders {

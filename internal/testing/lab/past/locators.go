@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -44,6 +45,25 @@ func (s *Stored) Evict() (cacheBytes int64) {
 		}
 	}
 	return cacheBytes
+}
+
+// putIndexCopies writes the second copy of each index that the nodes have evicted.
+func (s *Stored) putIndexCopies(put func(name string, data []byte)) error {
+	for _, r := range s.archived() {
+		if len(r.local) > 0 {
+			continue
+		}
+		index, err := run.Open(r.Info, bytes.NewReader(r.object))
+		if err != nil {
+			return err
+		}
+		data, err := io.ReadAll(index.CopyOfIndex())
+		if err != nil {
+			return err
+		}
+		put(r.Name()+archiver.IndexCopyExt, data)
+	}
+	return nil
 }
 
 // putLocators writes those that merging has left: as few as the number of runs has digits in base 4, the largest first.
