@@ -20,10 +20,7 @@ A sweep bisected all runs by their times. A recovery searched every index for lo
 A sweep first bisects the runs whose indexes the node has, and asks the archive only if the limit lies before them. A recovery passes over an evicted index whose run the log names, since
 such a run's trims were committed before it. A backup reads the index as it does the blocks.
 
-## Still open
-
-A damaged index can no longer be mended once all nodes have evicted it, and [its whole object is then lost](../../README.md#known-issues). `set accept-loss` failed for a damaged page with no advice, and now says what to do.
-The cure is a second copy of the footer and the top, and a search that gives up only the blocks of a damaged page.
+The same search found that [a damaged index cost its whole object](evicted-index-had-one-copy.md).
 
 ## Tests
 
