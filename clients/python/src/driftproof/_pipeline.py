@@ -22,7 +22,8 @@ from .v1 import driftproof_pb2 as pb
 
 # A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
 _REQUEST_BYTES, _REQUEST_BATCHES = 512 << 10, 2048
-_LINGER, _FEW_BATCHES = 0.02, 64
+_FEW_BATCHES = 64
+_LEAST_LINGER, _LINGER_FOR_A_BATCH, _MOST_LINGER = 0.02, 50e-6, 0.1  # a few times what the batches cost
 _IDLE = 30.0  # the door would end the stream after a minute
 _STOPPED_SET_PAUSE = 0.5
 
@@ -169,15 +170,16 @@ class Pipeline:
                 continue
             # A batch costs more than an event. So while the program sends as fast as it can, events gather.
             gathering_since, used_up = gathering_since or now(), turn.used_up
-            if len(self._ready) > _FEW_BATCHES and now() - gathering_since < _LINGER:
+            linger = min(max(_LINGER_FOR_A_BATCH * len(self._ready), _LEAST_LINGER), _MOST_LINGER)
+            if len(self._ready) > _FEW_BATCHES and now() - gathering_since < linger:
                 for _ in range(2):
                     await asyncio.sleep(0)
                 if turn.used_up == used_up:
-                    gathering_since -= _LINGER
+                    gathering_since -= _MOST_LINGER
                 continue
             due = due or len(self._ready)
-            copies, cost = self._take(min(room, _REQUEST_BYTES))
-            if (due := due - len(copies)) <= 0 or not self._ready:
+            copies, cost = self._take(min(room, _REQUEST_BYTES), min(due, _REQUEST_BATCHES))
+            if (due := due - len(copies)) == 0 or not self._ready:
                 gathering_since = due = 0
             if copies:
                 flights.append((copies, cost))
@@ -187,11 +189,11 @@ class Pipeline:
             if self._ready:  # timers and sockets have their turn between requests
                 await asyncio.sleep(0)
 
-    def _take(self, room: int) -> tuple[list[Copy], int]:
+    def _take(self, room: int, most: int) -> tuple[list[Copy], int]:
         """Take the batches of the next request, until they have that cost."""
         copies: list[Copy] = []
         cost = 0
-        while self._ready and cost < room and len(copies) < _REQUEST_BATCHES:
+        while self._ready and cost < room and len(copies) < most:
             outbox = next(iter(self._ready))
             del self._ready[outbox]
             if not outbox.sendable:
