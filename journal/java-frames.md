@@ -23,7 +23,7 @@ These runs had 1,600 workers and 20,000 events/s, on a quiet machine of 32 cores
 
 The host took much time from the first and third runs of the earlier commit, and little from the second. So Java now costs a door under a third of what it did, and its p99 is within 1.25 times Go's.
 **The target for the cost is missed:** it is 1.48 to 1.64 times that of Go's frames, and 2.5 to 2.7 times that of its datagrams. The rest was not profiled. We suspect the calls that are left over gRPC, and the
-collector's work on the door's larger heap. Python and TypeScript cost about five times what Go's frames do, so they should get frames too.
+collector's work on the door's larger heap. Python and TypeScript cost about five times what Go's frames do, so they [got frames too](frames-in-python-and-typescript.md).
 
 Each step was also measured by itself, with 240 workers and 3,000 events/s on four cores of a busy machine. Go's frames, beside them, show the noise.
 

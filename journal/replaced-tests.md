@@ -658,3 +658,12 @@ Someone who wrote none of them compared each test that changed with the pace, th
 | `TestTheKeyWaitsForEnoughAnswers`, `TestAHandshakeThatWaitsSaysSoAndIsDroppedInTime`, and the known bugs that became ordinary tests | Stricter |
 | `TestAPathThatHasFailedTwiceIsLeftAtItsFirstSilence`, `TestLossHalvesWhatIsInFlightAndThenEndsThePath`, `TestPushBackResendsInOrderWithASmallerWindow` | As strict, for rules that give way sooner |
 | The rest in `holder`, `driver`, `door`, `testing/client` and `clients` | As strict. Only names, calls or the size of a large append changed. The simulation's costs gained one for bulletins, and none fell |
+
+## Frames in Python
+
+Nobody but the author has checked these yet.
+
+| Test | What changed |
+| --- | --- |
+| `test_a_sender_that_fails_ends_the_lease` | It breaks the sender of frames as well as that of gRPC. Its assertions are the same |
+| `test_a_write_that_waits_is_not_taken_for_a_cancelled_task` | It gives the stream a batch of 32 MiB in place of a coded request. Its assertions are the same |
