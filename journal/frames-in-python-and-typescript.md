@@ -55,5 +55,8 @@ coding took most of the time. The last rule would help gRPC as well. Its price i
 | A name with several addresses, in Python | They race to connect, and only the winner starts TLS | Racing whole handshakes would multiply them just when a door is slow |
 | When to dial again after a failure | At the next append that goes over gRPC | Java has a timer, which also dials while nothing is sent |
 
+`ReconnectingIsPaced` failed once for Python on a loaded machine, with 10 dials where 8 are allowed. Ten further runs had 6 to 8, and the old client 7 or 8, so the cause was found by reading and not seen again.
+A dropped handshake for frames was followed at once by one for gRPC, and then by another for frames, until the watch gave the door up. Now a door that has dropped one must first answer a probe.
+
 A save's sum covers its parts. Over gRPC both clients had made a part of each event, where the recorded frames have one for each run of a shard's events. A batch that was stored one way and repeated the other
 could then have had two sums, so both ways now take their parts from one function.

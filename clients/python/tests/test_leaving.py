@@ -1,4 +1,4 @@
-"""Leaves a door that has stopped reading, with a gRPC server in its place."""
+"""Deals with doors that have stopped reading or drop handshakes, with other servers in their place."""
 
 import asyncio
 import contextlib
@@ -42,3 +42,26 @@ class LeavingTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.wait([writing], timeout=20)
         self.assertFalse(writing.cancelled())
         self.assertIsInstance(writing.exception(), NoAnswerError)
+
+    async def test_a_door_that_drops_a_handshake_gets_no_other_until_it_answers(self) -> None:
+        dials: list[bytes] = []
+
+        async def drop_frames(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                dials.append(first := await reader.read(1))
+                if first == b"P":  # which begins HTTP/2
+                    await reader.read()
+
+        server = await asyncio.start_server(drop_frames, "127.0.0.1", 0)
+        self.addCleanup(server.close)
+        addr = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        closing, directory = Tasks(), Directory(Access([addr], "", "", False, False, "", ""), False)
+        directory.servers = {addr}
+        door = Door(addr, directory, closing, False, lambda _: contextlib.nullcontext())
+        probe = closing.start(door.probe())
+        self.addAsyncCleanup(closing.wait)
+        with contextlib.ExitStack() as ending, self.assertRaises(TimeoutError):
+            ending.callback(door.leave)
+            async with asyncio.timeout(1), door.append_stream(pb.Session(), lambda: None):
+                await probe
+        self.assertLessEqual(len(dials), 2)

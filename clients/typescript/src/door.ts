@@ -149,8 +149,17 @@ export class Door {
   }
 
   /** Waits a while for the handshake for frames, unless it has a standby's connection to use meanwhile. */
-  prepareAppends(): Promise<void> {
-    return this.frames.connect(performance.now() < this.#sharedUntil ? 0 : this.#spareGap());
+  async prepareAppends(): Promise<void> {
+    await this.#checkAfterFailedHandshake();
+    await this.frames.connect(performance.now() < this.#sharedUntil ? 0 : this.#spareGap());
+    await this.#checkAfterFailedHandshake();
+  }
+
+  /** The door may be swamped with handshakes, so it gets no other for appends until it has answered a probe. */
+  async #checkAfterFailedHandshake(): Promise<void> {
+    if (!this.frames.handshakeFailed) return;
+    if ((await this.probe()) === "dead") throw new NoAnswerError(this.obstacle);
+    this.frames.handshakeFailed = false;
   }
 
   openAppends(session: Session, changed: () => void): AppendStream {

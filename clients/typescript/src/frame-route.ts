@@ -33,6 +33,8 @@ export type Renewal = MessageInitShape<typeof RenewRequestSchema> & { session: S
 export class FrameRoute implements Owner {
   /** Is undefined until the door has greeted the connection. */
   welcome: Welcome | undefined;
+  /** One has failed, and the door has not been probed since. */
+  handshakeFailed = false;
   /** They are called when the connection is greeted. */
   readonly watchers = new Set<() => void>();
   /** A session may have changes, or be told of them no longer. */
@@ -174,6 +176,7 @@ export class FrameRoute implements Owner {
   }
 
   ended(ending: Ending, why: string): void {
+    this.handshakeFailed = ending === "failed" && !this.welcome;
     this.#connection = this.welcome = undefined;
     this.#confirmed.clear();
     this.#noticed.clear();

@@ -361,11 +361,21 @@ class Door:
 
     async def _await_frames(self) -> None:
         """Wait a while for their handshake, unless there is a standby's connection to use meanwhile."""
+        await self._check_after_failed_handshake()
         self.frames.dial_if_due()
         if now() >= self._shared_until and (seconds := self.frames.handshake_left(self._patience)):
             with contextlib.suppress(TimeoutError), self._expecting(self):  # one that is late may mean a failed door
                 async with asyncio.timeout(seconds):
                     await self.frames.changed.wait()
+            await self._check_after_failed_handshake()
+
+    async def _check_after_failed_handshake(self) -> None:
+        """The door may be swamped with handshakes, so it gets no other for appends until it has answered a probe."""
+        if self.frames.handshake_failed:
+            with self._expecting(self):
+                if await self.probe() is Health.DEAD:
+                    raise NoAnswerError(self.obstacle)
+            self.frames.handshake_failed = False
 
     @contextlib.asynccontextmanager
     async def follow(self, request: pb.ReadRequest, seconds: float) -> AsyncIterator["Stream"]:

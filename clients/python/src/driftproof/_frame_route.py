@@ -50,6 +50,7 @@ class FrameRoute:
         dial_from: float,
     ) -> None:
         self.welcome: Welcome | None = None  # until the door has greeted the connection
+        self.handshake_failed = False  # and the door has not been probed since
         self.changed = Signal()  # the connection was greeted, or has ended
         self.watchers: set[Callable[[], None]] = set()  # are called then too
         self.news = Signal()  # a session may have changes, or be told of them no longer
@@ -160,6 +161,7 @@ class FrameRoute:
         self.news.fire()
 
     def ended(self, ending: Ending, why: str) -> None:
+        self.handshake_failed = ending is Ending.FAILED and not self.welcome
         self._connection = self.welcome = None
         self._confirmed.clear()
         self._noticed.clear()
