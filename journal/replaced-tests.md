@@ -667,3 +667,11 @@ Nobody but the author has checked these yet.
 | --- | --- |
 | `test_a_sender_that_fails_ends_the_lease` | It breaks the sender of frames as well as that of gRPC. Its assertions are the same |
 | `test_a_write_that_waits_is_not_taken_for_a_cancelled_task` | It gives the stream a batch of 32 MiB in place of a coded request. Its assertions are the same |
+
+## The audit's operator beside a paused server
+
+Nobody but its author has checked this change yet.
+
+| Test | Now |
+| --- | --- |
+| The fault `unequal-copies` in `audit` | Its trims leave out the paused servers' addresses. Their client has discovery off and also lists the spare machine, so with seed 815 only two of four addresses answered, and it rightly sent no key for three minutes. The trims and the checks are the same |

@@ -7,7 +7,7 @@ An independent test of the unreleased client, with real processes.
 ## How it showed
 
 A gateway died, and its workers went on by datagram. Another gateway's certificate was then revoked. Three seconds later 9 of 20 workers made a handshake with
-that gateway and sent it their key. In a crowd of 1,500 with nothing blocked, some 250 did.
+that gateway and sent it their key. Their TCP had been blocked until then.
 
 ## Cause
 
