@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -81,6 +82,7 @@ func (w *world) putArchiveBack(d dice, c *driftproof.Client) {
 		for name := range present {
 			if r, _ := parseObject(name); r.Events > 0 && nightly.covers(name) {
 				err = errors.Join(err, w.archive.Remove(path.Join(folder, name)))
+				_ = w.archive.Remove(path.Join(folder, strings.TrimSuffix(name, ".run")+archiver.IndexCopyExt)) // it may have none
 				delete(present, name)
 			}
 		}
