@@ -128,7 +128,7 @@ The last column marks each entry whose design has been replaced since.
 | [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | In part, by [locators](locators.md): archived runs |
 | [locators](locators.md) | Finding a stream or a subject in a year of archive, in four rounds of requests | |
 | [fetching-ahead](fetching-ahead.md) | Reading archived runs side by side, and ending a page by time | |
-| [index-cache](index-cache.md) | Keeping only the newest archived runs' indexes on a node | |
+| [index-cache](index-cache.md) | Keeping only the newest archived runs' indexes on a node, and the others twice in the archive | |
 | [long-steps](long-steps.md) | Draining a set, revoking a key and scraping the metrics without holding up the appends | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |

@@ -675,3 +675,15 @@ Nobody but its author has checked this change yet.
 | Test | Now |
 | --- | --- |
 | The fault `unequal-copies` in `audit` | Its trims leave out the paused servers' addresses. Their client has discovery off and also lists the spare machine, so with seed 815 only two of four addresses answered, and it rightly sent no key for three minutes. The trims and the checks are the same |
+
+## The second copy of an index
+
+Nobody else has checked these yet.
+
+| Test | Now |
+| --- | --- |
+| `TestKnownBugADamagedIndexThatAllNodesHaveEvictedCostsItsWholeObject` | `TestADamagedIndexThatAllNodesHaveEvictedCostsNoEvent`, with the same bit and one in the footer |
+| `TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement` | `TestALostObjectWithAnEvictedIndexHoldsUpNoReplacement`. `TestKnownBugALostObjectWithNoIndexHoldsUpAReplacement` loses the copy too |
+| The two tests of a lost object of which no node, or one, has the index | They delete the copy too, so that they still reach the rules for no index |
+| `TestANewDiskTakesTheOldArchivedRunsFromTheLedger` | It has the copies written first. `TestAnIndexStaysOnTheDiskUntilTheArchiveHasItTwice` has a new disk without them |
+| nodesim, when it puts the archive back | It also removes the copies of the indexes of the objects that it removes. Its checks after an erasure and a move cover the copies |
