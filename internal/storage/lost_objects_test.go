@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -165,6 +166,32 @@ func TestAnyNodeThatStillHasALostObjectPutsItBack(t *testing.T) {
 	for _, n := range nodes {
 		if must(t, n.tryArchive(r, n == leader)); n.problem() != "" || n.runs()[0] != empty {
 			t.Errorf("a node has %v, and the problem %q", n.runs(), n.problem())
+		}
+	}
+}
+
+// Groups are counted off from a stand-in's end, so they need not be those from which the committed objects were made.
+func TestNoMergeReachesIntoALostObjectFromOutside(t *testing.T) {
+	t.Parallel()
+	for name, expired := range map[string]bool{"sparse": false, "expired": true} {
+		n, _, r := withManyObjects(t, 4)
+		before := n.runs()
+		lost := run.Info{Extent: before[2:4].Joined(topLevel), Bytes: 1}
+		n.history.trimAll()
+		n.apply()
+		if !expired {
+			for _, in := range before {
+				_, err := n.rewrite(t.Context(), catalog.Runs{in}, in.Level, n.history.first)
+				must(t, err)
+			}
+			must(t, n.tryArchive(r, true))
+		}
+		must(t, n.node.StandIn(t.Context(), 0, salvage.Holding{Extent: before[0].Extent}))
+		n.archived = append(r.runs, lost.Name())
+		n.poll()
+		must(t, n.tidy(Trims{First: n.history.first, Last: n.history.lastTrim(), Lead: true}, JobReclaim))
+		if own, _ := n.runs().Next(lost.After); own.After != lost.After {
+			t.Errorf("%s: the run %s overlaps the committed %s in part", name, own.Name(), lost.Name())
 		}
 	}
 }

@@ -134,7 +134,7 @@ func (m *merger) dueGroups(settled, runs catalog.Runs, unmerged int) (due []cata
 		due = append(m.remainsOfLostObject(settled), m.wholeGroups(runs)...)
 	}
 	saved, overdue := m.savedUp(runs), holdsUpThrough(runs, m.level+1)
-	for group := range runs.Groups(m.cfg.FanIn) {
+	for group := range m.groups(runs) {
 		if group[0].Level != m.level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
 			continue
 		}

@@ -194,7 +194,7 @@ func (e *estimate) count(trims Trims, now clock.Instant) {
 // mergeSparse merges fully merged or archived runs further once they are little but marks, so that those do not pile up.
 // Of the groups that begin with events, it sees to those that the round has looked at.
 func (r round) mergeSparse(looked catalog.Runs) (failure error) {
-	for group := range r.settled().Groups(r.cfg.FanIn) {
+	for group := range r.groups(r.settled()) {
 		if group[0].Level < topLevel && !group[0].Archived || group[0].Events > 0 && len(looked.Overlap(group[0].After, group[len(group)-1].Through)) == 0 ||
 			!isSparse(group, r.estimates.indexBytes) ||
 			slices.ContainsFunc(group, func(in catalog.Run) bool { return !r.mayRewrite(in) }) {

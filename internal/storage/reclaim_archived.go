@@ -57,7 +57,7 @@ func (r round) expireGroups(due catalog.Runs, began clock.Instant) (rest catalog
 	}
 	rest = slices.Clone(due)
 	trims := sync.OnceValue(r.copyTrims) // or else trims that are held back meanwhile would have it copy every event
-	for group := range r.settled().Groups(r.cfg.FanIn) {
+	for group := range r.groups(r.settled()) {
 		if len(due.Overlap(group[0].After, group[len(group)-1].Through)) == 0 || slices.ContainsFunc(group, func(in catalog.Run) bool { return !expired(in) }) {
 			continue
 		}

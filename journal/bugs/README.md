@@ -880,6 +880,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [A dry run of `set accept-loss` said that nothing was lacking while reads waited](dry-run-says-nothing-is-lost-while-reads-wait.md)
 - [A lost object and one bad block cost a node's whole copy](lost-object-and-one-bad-block-cost-the-whole-copy.md)
 - [A lost object stays in the ledger after its loss is accepted](lost-object-stays-in-the-ledger-after-accept-loss.md)
+- [A merge crosses the edge of a lost object](merge-crosses-the-edge-of-a-lost-object.md)
 - [One lost run costs a stream its earlier events if it moved during that run](lost-run-of-a-moved-stream-deletes-its-earlier-events.md)
 - [An object with a damaged index is never repaired](object-with-a-damaged-index-is-never-repaired.md)
 - [After a vouch, an append that was never confirmed cost its stream all its confirmed events](old-log-commits-an-entry-with-no-bundle.md)
