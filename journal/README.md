@@ -251,6 +251,7 @@ The last column marks each entry whose design has been replaced since.
 | [cost-of-the-loss-fixes](measurements/cost-of-the-loss-fixes.md) | What the checks against lost events cost under load | |
 | [cost-of-version-6](measurements/cost-of-version-6.md) | What the fixes since release 0.5.0 cost under load | |
 | [cost-of-the-fixes-in-version-7](measurements/cost-of-the-fixes-in-version-7.md) | The start, the waits and a leader's death, beside release 0.6.0 | |
+| [figures-after-the-work-on-storms](measurements/figures-after-the-work-on-storms.md) | The start, the waits and two storms, and three figures that got worse | |
 | **Checking** | | |
 | [simulation](replaced/simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |

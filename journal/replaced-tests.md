@@ -623,8 +623,9 @@ Someone who wrote none of them compared each test that changed with the record, 
 | The lab's made-up past | Stricter, since it compares the levels of runs and cuts too |
 | The older tests of the archive in `server` | Unchanged, but they run with every index on the disk. With all evicted, [several failed](bugs/evicted-indexes-bring-three-stalls-back.md) |
 
-That reader also changed the simulation, which nobody else has checked. When `set accept-loss` refuses an object that "cannot be shown to be of this history", the operator now moves it away, as the
+That reader also changed the simulation. When `set accept-loss` refuses an object that "cannot be shown to be of this history", the operator now moves it away, as the
 message asks. The run fails if another object follows on from that one. Seeds 95 and 6054 had each waited there once, but did not come to it again in 32 runs, so the step itself is untried.
+Another reader found it **slightly weaker.** It runs only after a loss beyond the fault model, and feeds must still be told of every gap. But the run no longer fails when a sound object has to be given up.
 
 ## One rule for rounds
 
@@ -661,7 +662,7 @@ Someone who wrote none of them compared each test that changed with the pace, th
 
 ## Frames in Python
 
-Nobody but the author has checked these yet.
+A second reader found both as strict.
 
 | Test | What changed |
 | --- | --- |
@@ -670,7 +671,8 @@ Nobody but the author has checked these yet.
 
 ## The audit's operator beside a paused server
 
-Nobody but its author has checked this change yet.
+A second reader found the checks of the data as strict. The fault is **weaker** in one way: it no longer has an operator connect beside a silent server. The hang that it showed is real. It is
+the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address.
 
 | Test | Now |
 | --- | --- |
@@ -678,7 +680,7 @@ Nobody but its author has checked this change yet.
 
 ## The second copy of an index
 
-Nobody else has checked these yet.
+A second reader checked the changes in `server`, and found them as strict.
 
 | Test | Now |
 | --- | --- |
