@@ -689,3 +689,11 @@ A second reader checked the changes in `server`, and found them as strict.
 | The two tests of a lost object of which no node, or one, has the index | They delete the copy too, so that they still reach the rules for no index |
 | `TestANewDiskTakesTheOldArchivedRunsFromTheLedger` | It has the copies written first. `TestAnIndexStaysOnTheDiskUntilTheArchiveHasItTwice` has a new disk without them |
 | nodesim, when it puts the archive back | It also removes the copies of the indexes of the objects that it removes. Its checks after an erasure and a move cover the copies |
+
+## The copies that an erasure removes
+
+Nobody but the author of the change has checked it.
+
+| Test | Now |
+| --- | --- |
+| `TestAMoveTakesTheCopiesOfIndexesAlongAndAnErasureRemovesThem` | It demanded that no copy stay, and failed in half of 16 loaded runs. But an object with no event of the erased stream is not rewritten. A copy must now stay exactly if its object does, and some object must be rewritten |

@@ -13,6 +13,7 @@ No change here eases what a test demands.
 | `TestADryRunWidensNoConsentOfOthersWhoShareItsKey`, `TestALostObjectIsReportedAndCanBeGivenUp` | The leader changed after the listing | They list again, only if the term has changed | With a handover at that moment, both failed before and pass now |
 | `TestPython/ReconnectingIsPaced` | It is not known. The client dialled 9 times where 8 are allowed, once, on a machine with four times more work than cores | Nothing was changed | 288 further runs passed, most of them on crowded cores. Up to a fifth made all 8 dials, so there is no slack: the two connections and the standby are made again outside the backoff, and the search may begin before the loss is noticed. A standby that is first dialled late would be a ninth |
 | `TestSeeds`, seed 95 | A lone server lost its runs while an object was uploaded and not yet committed. Nothing then shows that object to be of this history, so `set accept-loss` refuses and tells the operator to move it away. The simulated operator had no such step | The product is unchanged. The operator now [takes that step](replaced-tests.md), and the run fails if another object follows on from the one that it moves | It failed once, and then passed 24 times, so the step is untried. Seed 6054 showed the same. Declaring a gap and importing any copy would remove the refusal |
+| `TestABarReplacesThePassesOfAWorkerWithNoConnection` | Unknown. A worker whose TCP is blocked gets no renewal after a revocation, so its lease is suspended. **This is an open bug of the product** | Nothing was changed, in the test or the product | It failed in one run of all tests, and then in 1 of 188 runs alone. No expected failure shows it yet |
 
 ## How they were hunted
 

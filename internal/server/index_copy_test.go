@@ -96,9 +96,18 @@ func TestAMoveTakesTheCopiesOfIndexesAlongAndAnErasureRemovesThem(t *testing.T) 
 		t.Fatalf("of %v, the old address has %v and the new one %v", copies, c.indexCopiesAt(from), c.indexCopiesAt(to))
 	}
 	c.eraseFirstStream()
-	for _, name := range c.indexCopiesAt(to) {
-		if slices.Contains(copies, name) {
-			t.Errorf("the erasure has left %s", name)
+	// An object that has no event of that stream is not rewritten, and keeps its copy.
+	left, rewritten := c.indexCopiesAt(to), 0
+	for _, name := range copies {
+		stays := slices.ContainsFunc(c.objectsAt(to), func(object string) bool { return indexCopyOf(filepath.Base(object)) == name })
+		if !stays {
+			rewritten++
 		}
+		if slices.Contains(left, name) != stays {
+			t.Errorf("%s is left: %v, and its object is left: %v", name, !stays, stays)
+		}
+	}
+	if rewritten == 0 {
+		t.Error("the erasure has rewritten no object")
 	}
 }
