@@ -95,15 +95,10 @@ func (c *cluster) operator() driftproof.Config {
 }
 
 // asOperator records the failure of f under a check.
-func (c *cluster) asOperator(check string, f func(context.Context, *driftproof.Client) error, paused ...*process) {
-	// The spare machine's address is dead, so with a silent one too few would say what is revoked.
-	config := c.operator()
-	config.Addrs = slices.DeleteFunc(slices.Clone(config.Addrs), func(addr string) bool {
-		return slices.ContainsFunc(paused, func(p *process) bool { return strings.HasPrefix(addr, p.host+":") })
-	})
+func (c *cluster) asOperator(check string, f func(context.Context, *driftproof.Client) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
 	defer cancel()
-	client, err := dial(ctx, config)
+	client, err := dial(ctx, c.operator())
 	if err == nil {
 		defer client.Close()
 		err = f(ctx, client)

@@ -31,14 +31,14 @@ const (
 func (t *track) unequalCopies(victims []*process) {
 	name := "ballast-" + t.rec.newID()
 	shard := func(i int) string { return fmt.Sprintf("%s/%d", name, i) }
-	eachStream := func(from, to int, f func(context.Context, *driftproof.Client, string) error, paused ...*process) {
+	eachStream := func(from, to int, f func(context.Context, *driftproof.Client, string) error) {
 		t.asOperator("kept", func(ctx context.Context, client *driftproof.Client) error {
 			var group errgroup.Group
 			for i := from; i < to; i++ {
 				group.Go(func() error { return f(ctx, client, shard(i)) })
 			}
 			return group.Wait()
-		}, paused...)
+		})
 	}
 	trim := func(ctx context.Context, client *driftproof.Client, shard string) error {
 		return t.rec.trim(ctx, client, t.seed, shard, fillerBatches*fillerBatch+1)
@@ -50,9 +50,9 @@ func (t *track) unequalCopies(victims []*process) {
 	})
 	time.Sleep(2 * time.Second)
 	resume := freeze(victims)
-	eachStream(0, most, trim, victims...)
+	eachStream(0, most, trim)
 	time.Sleep(rewriteTime)
-	eachStream(most, most+1, trim, victims...)
+	eachStream(most, most+1, trim)
 	resume()
 	time.Sleep(rewriteTime)
 	t.restart(syscall.SIGKILL, t.peers())

@@ -625,7 +625,7 @@ Someone who wrote none of them compared each test that changed with the record, 
 
 That reader also changed the simulation. When `set accept-loss` refuses an object that "cannot be shown to be of this history", the operator now moves it away, as the
 message asks. The run fails if another object follows on from that one. Seeds 95 and 6054 had each waited there once, but did not come to it again in 32 runs, so the step itself is untried.
-Another reader found it **slightly weaker.** It runs only after a loss beyond the fault model, and feeds must still be told of every gap. But the run no longer fails when a sound object has to be given up.
+Another reader found it **slightly weaker.** It runs only after a loss beyond the fault model, and feeds must still be told of every gap. But the run no longer fails when a sound object has to be given up. **So the step was taken out again.**
 
 ## One rule for rounds
 
@@ -672,7 +672,7 @@ A second reader found both as strict.
 ## The audit's operator beside a paused server
 
 A second reader found the checks of the data as strict. The fault is **weaker** in one way: it no longer has an operator connect beside a silent server. The hang that it showed is real. It is
-the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address.
+the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address. **So the change was undone,** and seed 815 can hang again.
 
 | Test | Now |
 | --- | --- |

@@ -7,7 +7,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -46,7 +45,6 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		o.insist("find the loss", func(ctx context.Context) (err error) {
 			loss, err = c.Admin().FindLoss(ctx)
 			w.putBundlesAside(c, err)
-			w.moveUploadAway(err)
 			return err
 		}, driftproof.ErrRefused)
 		status, err := c.Admin().Status(ctx)
@@ -110,29 +108,6 @@ func (w *world) putBundlesAside(c *driftproof.Client, refusal error) {
 				if path.Dir(name) == path.Join("sets", named[2], bundlelog.Dir) {
 					w.notef("the operator takes %s from %v: %v", name, n, n.data.Remove(name))
 				}
-			}
-		}
-	})
-}
-
-var unprovenObject = regexp.MustCompile(`the object ((?:set[0-9]+-)?)(\S+) cannot be shown to be of this history`)
-
-// moveUploadAway does what a refusal asks for, if that names an object which nothing ties to the history. Only a set's latest upload can
-// be such an object, if it was never committed and the run after it is lost too.
-func (w *world) moveUploadAway(refusal error) {
-	named := unprovenObject.FindStringSubmatch(fmt.Sprint(refusal))
-	if named == nil {
-		return
-	}
-	upload, _ := parseObject(named[2])
-	w.locked(func() {
-		for _, name := range w.archive.Files() {
-			if r, ok := parseObject(name); !ok || path.Base(name) != named[1]+r.File() || !strings.Contains(name, "@"+w.cluster.id) {
-				continue
-			} else if r == upload {
-				w.notef("the operator moves %s away: %v", name, w.archive.Remove(name))
-			} else if r.After == upload.Through && r.AfterDigest == upload.Digest {
-				w.failf("the operator is told to give up an object that %s follows: %v", name, refusal)
 			}
 		}
 	})
