@@ -1,0 +1,134 @@
+package driftproof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/retention"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Trim deletes a stream's events with numbers below before, and describes what is left.
+// Numbers and tokens go on from where they were. A stream that has grown since a recovery or a restore needs TrimWithMark.
+func (a Admin) Trim(ctx context.Context, shard string, before Seq) (ShardInfo, error) {
+	return a.TrimWithMark(ctx, shard, before, "")
+}
+
+// TrimWithMark is Trim with the Event.Mark of the last event to delete. It returns ErrRefused if a recovery or a restore may have
+// given that number to another event. The mark "any" leaves out that check, for a number that you have learnt since Client.Admin.
+func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark string) (ShardInfo, error) {
+	if err := checkNames(shard); err != nil {
+		return ShardInfo{}, err
+	}
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}}})
+	return shardInfoOf(reply.GetShard()), err
+}
+
+// Retention limits each stream that it matches. An exact name wins, then the longest prefix.
+type Retention struct {
+	Name     string
+	IsPrefix bool
+	// MaxAge is counted in service time, so a jump of a wall clock deletes nothing. 0 means no limit.
+	MaxAge time.Duration
+	// MaxBytes of 0 means no limit.
+	MaxBytes uint64
+	// Ambiguous is set only in a list, on a rule for "scans*" that release 0.2.0 set as "scans". Until the rule is set again
+	// under either name, a stream such as "scans-hr/7" loses only what its next rule would delete too. PutRetention refuses it.
+	Ambiguous bool
+}
+
+// PutRetention sets a rule, or removes it if it has neither limit. A rule may come before its streams,
+// so one that matches none is accepted, with a warning to Config.Logger.
+func (a Admin) PutRetention(ctx context.Context, r Retention) error {
+	if r.Name != "" || !r.IsPrefix {
+		if err := checkNames(r.Name); err != nil {
+			return err
+		}
+	}
+	if r.MaxAge < 0 {
+		return invalid(errors.New("a retention rule's age cannot be negative"))
+	}
+	if r.Ambiguous {
+		return invalid(fmt.Errorf("the rule for %q is ambiguous: choose its name, with or without the last *, and clear Ambiguous", r.Name))
+	}
+	rule := &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes}
+	if err := a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}); err != nil {
+		return err
+	}
+	ask := func(query *pb.Request) (*pb.Response, error) { return a.client.call(ctx, query, 0) }
+	if warning, _ := retention.Warning(rule, ask); warning != "" { // the rule is set, even if this fails
+		a.client.config.Logger.Warn("driftproof: " + warning)
+	}
+	return nil
+}
+
+// Retention lists the rules.
+func (a Admin) Retention(ctx context.Context) ([]Retention, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{}}}, 0)
+	var rules []Retention
+	for _, r := range reply.GetRetention().GetRules() {
+		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: r.MaxAge(), MaxBytes: r.MaxBytes, Ambiguous: r.Ambiguous})
+	}
+	return rules, err
+}
+
+const erasurePoll = 250 * time.Millisecond
+
+// Erasure is the progress of an erasure, which removes trimmed events from every disk and from the archive.
+type Erasure struct {
+	// Index is the log index at which it was asked for. It covers every event trimmed before then.
+	Index uint64
+	// Done says that they are gone.
+	Done bool
+	// Waiting says what the cluster is waiting for, unless it is done.
+	Waiting []string
+}
+
+// Erase removes all events trimmed so far from every disk and from the archive, and returns when they are gone.
+// That takes every node, so it waits for one that is down until that returns or is removed. Appends go on meanwhile,
+// and the erasure goes on if ctx ends. Backups are not touched.
+func (a Admin) Erase(ctx context.Context) error {
+	e, err := a.BeginErasure(ctx)
+	if err != nil {
+		return err
+	}
+	return a.AwaitErasure(ctx, e.Index, nil)
+}
+
+// BeginErasure is Erase without the wait. If an erasure is under way, the new one begins when that has ended.
+func (a Admin) BeginErasure(ctx context.Context) (Erasure, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}}, 0)
+	return Erasure{Index: reply.GetErasure().GetIndex()}, err
+}
+
+// Erasure describes the latest erasure. Its Index is 0 if there never was one.
+func (a Admin) Erasure(ctx context.Context) (Erasure, error) {
+	e, err := a.getErasure(ctx)
+	return Erasure{e.GetIndex(), e.GetIndex() != 0 && e.GetDone() == e.GetIndex(), e.GetWaiting()}, err
+}
+
+// AwaitErasure returns when the erasure of an index is done. It calls waiting, unless that is nil, with each answer until then.
+func (a Admin) AwaitErasure(ctx context.Context, index uint64, waiting func([]string)) error {
+	for {
+		e, err := a.getErasure(ctx)
+		switch {
+		case err != nil || e.GetDone() >= index:
+			return err
+		case e.GetIndex() < index:
+			return errors.New("driftproof: the cluster knows of no such erasure, as can happen after a vouch or a restore: erase again")
+		case waiting != nil:
+			waiting(e.GetWaiting())
+		}
+		if err := clock.Sleep(ctx, a.client.clock, erasurePoll); err != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (a Admin) getErasure(ctx context.Context) (*pb.Erasure, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_GetErasure{GetErasure: &pb.GetErasureRequest{}}}, 0)
+	return reply.GetErasure(), err
+}
