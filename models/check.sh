@@ -114,7 +114,7 @@ for flaw in SAME_FOLDER NO_CLOSE CHECK_FIRST DELETE_UNREAD ERASE_MEANWHILE ERASE
 done
 
 expect safe collect FLAW=NONE
-for flaw in NO_SYNC TRUST_LISTED; do
+for flaw in NO_SYNC TRUST_LISTED LOOK_ONCE; do
   expect unsafe collect FLAW=$flaw
 done
 

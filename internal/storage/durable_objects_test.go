@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -180,5 +181,31 @@ func TestANodesOwnMountPathIsTriedAgainAfterAMoveBack(t *testing.T) {
 	leader.commit(leader.claimer.Aliases(t.Context(), sets.CurrentPlace(leader.places), map[uint64]archiver.Finder{3: third.remote}))
 	if got := third.node.archive.UnknownSetting(); got != "" {
 		t.Errorf("it still reports %q", got)
+	}
+}
+
+func TestTheCollectorLooksForTheSuccessorBeforeEachDeletion(t *testing.T) {
+	t.Parallel()
+	objects, r := newMem(9), new(record)
+	bucket := &troubled{Bucket: archive.Folder{FS: objects}}
+	n := newNode(t, newHistory(1, 1), newMem(1), Options{FanIn: 2, SegmentBytes: small.SegmentBytes, Bucket: bucket})
+	n.addWindows(4, 200)
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	parts := n.runs()[:2]
+	merged, err := n.rewrite(t.Context(), parts, parts[0].Level+1, n.history.first)
+	must(t, err)
+
+	var deleted []string
+	loseSuccessor := func(_ context.Context, request, name string) error {
+		if request == "delete" && slices.ContainsFunc(parts, func(part catalog.Run) bool { return n.archiver.ObjectName(part.Info) == name }) {
+			deleted = append(deleted, name)
+			_ = objects.Remove(n.archiver.ObjectName(merged))
+		}
+		return nil
+	}
+	bucket.before.Store(&loseSuccessor)
+	if _ = n.tryArchive(r, true); len(deleted) != 1 {
+		t.Errorf("the successor was lost during the first deletion, and the collector deleted %v", deleted)
 	}
 }

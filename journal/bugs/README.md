@@ -1073,6 +1073,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 **Something was trusted unchecked**
 
 - [The background check never read the blocks of an archived run](background-check-skips-archived-blocks.md)
+- [The collector trusts an earlier look at the successor](collector-trusts-an-earlier-look-at-the-successor.md)
 - [One trim made an empty bucket pass for the archive](empty-bucket-passes-for-the-archive-after-a-trim.md)
 - [A run with no events made a wrong folder the archive](empty-first-run-chooses-the-archive.md)
 - [A lone server moved its only copy under the mount point](lone-server-uploads-under-the-mount-point.md)

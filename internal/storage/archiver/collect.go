@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -91,8 +92,8 @@ func (ar *Archiver) collect(ctx context.Context, ledger ledgerRuns) error {
 		c.seen, c.listsAll = committed, false
 	}
 	checked := successors{}
-	for name, since := range c.needless {
-		if now-since >= grace.Milliseconds() {
+	for _, name := range slices.Sorted(maps.Keys(c.needless)) { // so that an object goes soon after its successor was read
+		if now-c.needless[name] >= grace.Milliseconds() {
 			if err := ar.deleteObject(ctx, name, checked); errors.Is(err, errUnsound) {
 				c.listedAt = nil // the successor may be put back
 			} else if err != nil {

@@ -22,15 +22,18 @@ func (ar *Archiver) allowIfCurrent() error {
 // The copy of an index stays for as long as its run counts and has a kept event.
 func (ar *Archiver) deleteObject(ctx context.Context, name string, checked successors) error {
 	info, ours := ar.ParseObject(name)
-	if err := ar.checkSuccessor(ctx, name, checked); err != nil {
-		return fmt.Errorf("%s may have the last copy of some events: %w", name, err)
-	}
-	return ar.deleteIf(ctx, name, func(state *pb.SetState) bool {
+	needless := func(state *pb.SetState) bool {
 		a, covered := ar.ledger.of(state).counting.Next(info.After)
 		if isIndexCopy(name) && covered && a.Info == info {
 			return ours && ar.isAllTrimmed(info)
 		}
 		return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
+	}
+	return ar.deleteIf(ctx, name, func() error {
+		if err := ar.checkSuccessor(ctx, name, checked); err != nil {
+			return fmt.Errorf("%s may have the last copy of some events: %w", name, err)
+		}
+		return ar.set.Allow(needless)
 	})
 }
 
@@ -38,28 +41,35 @@ func (ar *Archiver) deleteObject(ctx context.Context, name string, checked succe
 type successors map[run.Info]error
 
 // checkSuccessor fails unless the kept events of an object are safe elsewhere. A commit shows only that they were once.
-// Even an unfinished upload may be the last copy, if a power cut has undone its rename.
+// Even an unfinished upload may be the last copy, if a power cut has undone its rename. A pass reads each successor through once,
+// but looks for it again before each deletion. See journal/bugs/collector-trusts-an-earlier-look-at-the-successor.md.
 func (ar *Archiver) checkSuccessor(ctx context.Context, name string, checked successors) error {
 	info, _ := ar.ParseObject(name)
 	a, covered := ar.Committed().Next(info.After)
-	if !covered || a.Events == 0 || name != ar.ObjectName(info) && (info.Events == 0 || ar.holdsLocally(info)) {
+	if !covered || a.Events == 0 || isProbe(info) || name != ar.ObjectName(info) && (info.Events == 0 || ar.holdsLocally(info)) {
 		return nil
-	} else if info.Events == 0 { // if the successor is lost, this name may be all that shows the objects before it to be of this history
-		if err := ar.Find(ctx, a.Info); err != nil && !isProbe(info) {
-			return unsound(err)
+	}
+	// An object with no events holds nothing. But if the successor is lost, its name may be all that shows the objects before it to be of this history.
+	if info.Events > 0 {
+		if _, seen := checked[a.Info]; !seen {
+			checked[a.Info] = ar.CheckHolds(ctx, a.Info)
 		}
-		return nil
+		if err := checked[a.Info]; err != nil {
+			return err
+		}
+	} else if err := ar.Find(ctx, a.Info); err != nil {
+		return unsound(err)
 	}
-	if _, seen := checked[a.Info]; !seen {
-		checked[a.Info] = ar.CheckHolds(ctx, a.Info)
-	}
-	return checked[a.Info]
+	_, err := ar.placeThatLists(ctx, ar.ObjectName(a.Info))
+	return err
 }
 
 // deleteTrimmed deletes the object of a committed run, if this node has a sealed run with no events in its place. It wrote that
 // one for committed trims, and any other node can do so from its index alone.
 func (ar *Archiver) deleteTrimmed(ctx context.Context, info run.Info) error {
-	return ar.deleteIf(ctx, ar.ObjectName(info), func(*pb.SetState) bool { return ar.isAllTrimmed(info) })
+	return ar.deleteIf(ctx, ar.ObjectName(info), func() error {
+		return ar.set.Allow(func(*pb.SetState) bool { return ar.isAllTrimmed(info) })
+	})
 }
 
 func (ar *Archiver) isAllTrimmed(info run.Info) bool {
@@ -67,11 +77,11 @@ func (ar *Archiver) isAllTrimmed(info run.Info) bool {
 	return ok && r.Events == 0 && ar.replaces(r.Info, info)
 }
 
-func (ar *Archiver) deleteIf(ctx context.Context, name string, fact func(*pb.SetState) bool) error {
+func (ar *Archiver) deleteIf(ctx context.Context, name string, allow func() error) error {
 	places, err := ar.cfg.Places.holding()
 	for _, at := range places {
 		if err == nil {
-			err = ar.set.Allow(fact)
+			err = allow()
 		}
 		if err == nil {
 			err = at.Delete(ctx, name)

@@ -121,13 +121,19 @@ func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
 
 // checkListedAndSynced fails unless one listing shows an object beside the cluster's claim, and it is synced.
 func (ar *Archiver) checkListedAndSynced(ctx context.Context, name string) error {
+	at, err := ar.placeThatLists(ctx, name)
+	if err != nil {
+		return err
+	}
+	return at.Sync(name)
+}
+
+func (ar *Archiver) placeThatLists(ctx context.Context, name string) (place, error) {
 	places, err := ar.cfg.Places.holding()
 	for i, at := range slices.Backward(places) { // so a place that was left need not answer for a new upload
-		if names, err := ar.listPlace(ctx, at, i < len(places)-1, archive.Around(name)); err != nil {
-			return err
-		} else if slices.Contains(names, name) {
-			return at.Sync(name)
+		if names, err := ar.listPlace(ctx, at, i < len(places)-1, archive.Around(name)); err != nil || slices.Contains(names, name) {
+			return at, err
 		}
 	}
-	return cmp.Or(err, errNotListed(name))
+	return place{}, cmp.Or(err, errNotListed(name))
 }
