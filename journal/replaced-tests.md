@@ -672,7 +672,7 @@ A second reader found both as strict.
 ## The audit's operator beside a paused server
 
 A second reader found the checks of the data as strict. The fault is **weaker** in one way: it no longer has an operator connect beside a silent server. The hang that it showed is real. It is
-the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address. **So the change was undone,** and seed 815 can hang again.
+the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address. **So the change was undone,** and the clients now leave a dead address out of the count.
 
 | Test | Now |
 | --- | --- |

@@ -169,9 +169,9 @@ func inEachOrder(t *testing.T, spec string, test func(*testing.T)) {
 
 func TestTheKeyWaitsForEnoughAnswers(t *testing.T) {
 	for starts, specs := range map[bool][]string{
-		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa",
+		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa", "aasr", "tasr",
 			"as/a", "ah/a", "an/a", "ab/a", "ass/a", "aass/a", "as//a", "ts/a"},
-		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at"},
+		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at", "tsr", "tsrr", "aassr"},
 	} {
 		for _, spec := range specs {
 			inEachOrder(t, spec, func(t *testing.T) {
