@@ -7,6 +7,7 @@
 package chooser
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -136,7 +137,9 @@ func (c *Chooser) Stop() {
 // expiry is about the session that is nearest to its end. The service does not wait for a patient client.
 type expiry struct {
 	// From at on, a session whose renewals are unanswered is short of time. at is 0 if there is none.
-	at    clock.Instant
+	at clock.Instant
+	// since is when the first of the unanswered renewals went, by whichever way.
+	since clock.Instant
 	lease time.Duration
 	// hurried says that the client has since changed its connection. If the next is no quicker the cause is load.
 	hurried bool
@@ -145,7 +148,7 @@ type expiry struct {
 // AwaitConfirmation follows each try to renew a session with this lease time, which is short of time from the given instant on.
 func (c *Chooser) AwaitConfirmation(shortFrom clock.Instant, lease time.Duration) {
 	if e := &c.expiry; e.at == 0 || shortFrom < e.at {
-		e.at, e.lease = shortFrom, lease
+		e.at, e.since, e.lease = shortFrom, cmp.Or(e.since, c.now), lease
 	}
 }
 

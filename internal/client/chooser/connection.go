@@ -281,11 +281,12 @@ func (c *Chooser) checkConnection() {
 		return
 	}
 	h, slack, stuck := horizon{c.now, c.now.Add(sweepEvery)}, 3*c.delay.is, stuckAfter+3*c.delay.is
-	if e := &c.expiry; e.at != 0 && !e.hurried && h.reached(e.at) && !c.searchesByDatagram() {
-		slack, stuck = min(slack, max(e.lease/8-ProbeTimeout, 0)), stuckAfter
-	}
 	if !w.overdue {
 		w.overdue, w.overdueSince = true, c.now
+	}
+	waitsSince := w.overdueSince
+	if e := &c.expiry; e.at != 0 && !e.hurried && h.reached(e.at) && !c.searchesByDatagram() {
+		slack, stuck, waitsSince = min(slack, max(e.lease/8-ProbeTimeout, 0)), stuckAfter, min(waitsSince, e.since)
 	}
 	if !w.probing && h.reached(c.nextProbeAt(slack)) {
 		c.probe()
@@ -297,7 +298,7 @@ func (c *Chooser) checkConnection() {
 	case w.probing && (h.reached(silentAt) || h.reached(unreachableAt) && c.host.Unreachable()):
 		w.verdict = Silent
 	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= outageAfter-ProbeTimeout/2+slack,
-		t.OverdueCalls+t.Appends > 0 && c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuck: // an idle connection shows no progress
+		t.OverdueCalls+t.Appends > 0 && h.reached(max(waitsSince, w.progressAt, w.ledAt).Add(stuck)): // an idle connection shows no progress
 		w.verdict = CutOff
 	default:
 		w.verdict = Well

@@ -48,7 +48,7 @@ type State struct {
 	// These say that a connection leaves a probe unanswered.
 	ActiveSilent, StandbySilent bool
 	Need                        Need
-	// MissesLeader says that the active door answers, and has no leader or a late one.
+	// MissesLeader says that the active door answers, and has no leader or a late one. The last one may have been left for that.
 	MissesLeader bool
 	// DialIn is how long the client cannot afford a dial.
 	DialIn time.Duration
@@ -223,11 +223,12 @@ func (p *planner) reconnect(s State, now clock.Instant) Step {
 	if p.goal != anyDoor && now.Sub(max(p.shookAt, p.nextDial)) > 2*p.backoff+promptBackoff {
 		p.round, p.rounds, p.backoff = nil, 0, 0
 	}
+	jitter := p.jitter(s.Need)
 	if p.pace = longestBackoff; s.Expiring > 0 {
 		// Service time runs again as soon as an outage ends, so each server must be tried well within a lease.
 		p.pace = max(s.Expiring/2/time.Duration(max(p.roundSize, len(p.serversOrGiven())+1)), firstGap)
+		jitter = min(jitter, p.pace)
 	}
-	jitter := p.jitter(s.Need)
 	wait := max(p.pursue(anyDoor, jitter, now), p.nextDial.Sub(now), s.DialIn, p.backoffLeft(min(jitter, p.jitter(NeedDoor)), now))
 	if s.Need == NeedDoorLater && len(p.dialing) > 0 { // a client that can wait runs no races
 		wait = max(wait, p.nextDial.Add(promptBackoff).Sub(now))
@@ -261,7 +262,8 @@ func (p *planner) backoffLeft(jitter time.Duration, now clock.Instant) time.Dura
 }
 
 // newRound picks the next addresses to try. Gateways fail in groups, and the client's list of them is from before the failure. So
-// after one of them come the servers: most of them are up whenever the cluster works, and they have the true list.
+// after one of them come the servers: most of them are up whenever the cluster works, and they have the true list. A session
+// that is expiring at a door with no leader has no time for a second such door.
 func (p *planner) newRound(s State, now clock.Instant) []string {
 	at, beside := p.addrOf(s.Active), p.addrOf(s.Standby)
 	var known, first, servers, others, own []string
@@ -281,7 +283,7 @@ func (p *planner) newRound(s State, now clock.Instant) []string {
 			}
 		case slices.Contains(p.serversOrGiven(), addr):
 			servers = append(servers, addr)
-		case len(first)+len(servers)+len(others) == 0 && !p.mostAreMissing(now) && (s.Standby == nil || p.rounds > 0):
+		case len(first)+len(servers)+len(others) == 0 && !p.mostAreMissing(now) && (s.Standby == nil || p.rounds > 0) && (s.Expiring == 0 || !s.MissesLeader):
 			first = append(first, addr)
 		case len(first)+len(others) < gatewaysInARound && (s.Expiring == 0 || len(first)+len(others) == 0):
 			others = append(others, addr)

@@ -17,6 +17,7 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()
 		defer d.Core.Doors().ReplacePath()
+		d.Core.PassReplaced()
 	}
 	if d.connection.datagrams.SetSpare(pass, d.Door()); d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)

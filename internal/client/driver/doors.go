@@ -121,7 +121,7 @@ func (o *Doors) plan() {
 	}
 	c := o.judge
 	state := dial.State{Active: o.active, Standby: o.standby, Need: o.need, Expiring: c.Expiring(),
-		ActiveSilent: c.Door() == chooser.Silent, StandbySilent: c.StandbyIsSilent(), MissesLeader: c.DoorMissesLeader()}
+		ActiveSilent: c.Door() == chooser.Silent, StandbySilent: c.StandbyIsSilent(), MissesLeader: c.DoorMissesLeader() || o.needsPass && o.active == nil}
 	canWait := o.need <= dial.NeedDoorLater || c.PathWorks() && !o.core.NeedsConnection() && !o.needsPass
 	state.DialIn = c.DialIn(canWait && (o.active == nil || !asksToLeave(o.active.Welcome())))
 	if c.PathWorks() {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // lapse returns for how long a session is left without a confirmation beyond its hold, in the next minute.
@@ -85,8 +84,7 @@ func TestAPatientWorkerInACrowdDialsWhenItsDoorDiesAndUDPIsBlocked(t *testing.T)
 	})
 }
 
-func TestKnownBugACrowdLosesLeasesIfACertificateIsRevokedWhileAllGatewaysAreCutOff(t *testing.T) {
-	var longest time.Duration
+func TestACrowdKeepsItsLeasesIfACertificateIsRevokedWhileAllGatewaysAreCutOff(t *testing.T) {
 	repeat(t, 40, 3, 3, func(c *cluster) {
 		c.spread = 20 * time.Second
 		p := c.startWithDatagrams()
@@ -94,20 +92,19 @@ func TestKnownBugACrowdLosesLeasesIfACertificateIsRevokedWhileAllGatewaysAreCutO
 		c.set(cutOff, c.gateways...)
 		p.Learn(datagram.NewSecretOf(1), true)
 		p.barred.Store(true)
-		longest = max(longest, c.lapse())
+		lapse := c.lapse()
+		c.want(lapse == 0, "it was suspended for %v", lapse)
 	})
-	knownbug.Expect(t, longest > 0, "an idle worker tries the other gateways before a server, until its lease has run out")
 }
 
-func TestKnownBugACrowdWithoutUDPLeavesADoorThatAnswersOnlyProbesLate(t *testing.T) {
-	var longest time.Duration
+func TestACrowdWithoutUDPLeavesADoorThatAnswersOnlyProbesInTime(t *testing.T) {
 	repeat(t, 20, 3, 3, func(c *cluster) {
 		c.spread = 20 * time.Second
 		p := c.startWithDatagrams()
 		time.Sleep(2*lease + rand.N(lease))
 		c.set(stuck, c.door())
 		p.blocked.Store(true)
-		longest = max(longest, c.lapse())
+		lapse := c.lapse()
+		c.want(lapse == 0, "it was suspended for %v", lapse)
 	})
-	knownbug.Expect(t, longest > 0, "a worker is suspended before it leaves the door")
 }

@@ -14,13 +14,22 @@ import (
 const (
 	// From so many bytes in flight on, they can hold up a renewal on a slow link.
 	leastFlight = 8 << 10
-	// The first side renewal follows after a sixth of the lease, and the next ones a tenth apart.
-	firstSideShare, sideShare = 6, 10
+	// A side renewal follows after this share of the lease.
+	sideShare = 6
 )
 
 // UseDatagrams gives the core a way to send a renewal to any door. send has the rules of a Host's methods, and try counts a
 // session's copies since its last confirmation.
 func (c *Core) UseDatagrams(send func(r *pb.RenewRequest, try int)) { c.sendDatagram = send }
+
+// PassReplaced says that no datagram so far can be answered, and that the next ones can.
+func (c *Core) PassReplaced() {
+	for _, s := range c.sessions {
+		if s.route.tries > 0 && s.validity.renewal.isSet() {
+			c.set(&s.validity.renewal, c.now)
+		}
+	}
+}
 
 // UseSideRenewals gives the core a way to send a renewal on another connection to its door. send has the rules of a Host's methods.
 func (c *Core) UseSideRenewals(send func(*pb.RenewRequest)) { c.sendSideRenewal = send }
@@ -36,7 +45,7 @@ func (s *Session) sendCopy(r *pb.RenewRequest) {
 	// A side connection costs a handshake, so it is only for a renewal that has long been stuck behind the client's own traffic.
 	lateAt := s.route.awaitedAt
 	stuck := c.doors.Receiving() || c.outgoing() >= leastFlight && c.doors.ArrivedUpTo() < lateAt
-	due := c.now >= max(lateAt, s.route.sideAt).Add(s.duration/sideShare) && c.now >= lateAt.Add(s.duration/firstSideShare-c.distance()/2)
+	due := c.now >= max(lateAt, s.route.sideAt).Add(s.duration/sideShare-c.distance()/2)
 	if stuck && due && c.sendSideRenewal != nil && c.connected && !c.doors.PathWorks() && !c.doors.Leaderless() && !s.isStranded() {
 		s.route.sideAt = c.now
 		c.sendSideRenewal(r)

@@ -9,11 +9,13 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// In a crowd, a renewal goes on the path, with an append if it can, since that costs the door least. Any other client prefers its
-// connection, which loses nothing. Either way stands in for the other. A renewal that is late is followed by a new one, and copy.go
-// sends that past the door as well. Both come early only if the allowance pays for them.
+// A renewal has one schedule and two routes. Each try goes to the client's own door, and a late one also goes past it, in copy.go.
+// Neither waits for the chooser or is paid from its allowance. See journal/one-rule-for-renewals.md.
 const (
-	longestRenewalRetry = time.Second
+	// Tries are this share of the lease apart, and twice the delay of answers. Outside a crowd it is half of that share, up to longestRenewalRetry.
+	retryShare, longestRenewalRetry = 5, time.Second
+	// While only datagrams can get through, it is hurriedShare of the time that the service still keeps the session, down to leastShare of the lease.
+	hurriedShare, leastShare = 16, 30
 	// A door that has failed passes on no notice of a grant or a recall, and only a renewal shows that to an idle client.
 	longestRenewalGap = 10 * time.Second
 	// A renewal may go early by this share of the gap, to share a packet with an append.
@@ -33,38 +35,35 @@ const (
 type route struct {
 	checkAt     clock.Instant
 	confirmedAt clock.Instant
-	awaitedAt   clock.Instant // of the first of the tries
+	awaitedAt   clock.Instant // of the first of the tries, or of a confirmation since
 	sideAt      clock.Instant // of the latest side renewal
 	stranded    time.Duration
 	// tries and copies count those since the last confirmation.
 	tries, copies int
 }
 
-// renew sends a renewal, whichever way is best.
+// renew makes the next try.
 func (s *Session) renew() {
-	c, late := s.core, s.route.tries
+	c := s.core
 	if s.phase != open && s.phase != flushing {
 		return
 	}
-	paid, by := c.doors.CanResend() || c.isBehindOwnTraffic(), s.bestWay()
-	copies := by == noWay || late > 1 || late > 0 && (paid || !c.hasWorkingWay())
-	if late > 0 {
-		c.doors.Resent()
-	}
-	// A crowd that cannot pay sends each try only once.
-	if late > 0 && !paid && c.doors.InCrowd() && c.doors.DatagramsPass() && s.mayCopy() {
-		if copies = late%2 == 1 || !c.hasWorkingWay(); copies {
-			by = noWay
-		}
-	}
-	if request := s.renewBy(by); request != nil && copies {
+	by := s.ownWay()
+	late := s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || c.dependsOnDatagrams() || !c.hasWorkingWay())
+	if request := s.renewBy(by); request != nil && (late || by == noWay) {
 		s.sendCopy(request)
 	}
 }
 
 func (c *Core) hasWorkingWay() bool { return c.doors.PathWorks() || c.doors.ConnectionWorks() }
 
-func (s *Session) bestWay() way {
+// dependsOnDatagrams reports whether the client has no connection, or one that its own events or pages fill.
+func (c *Core) dependsOnDatagrams() bool {
+	return !c.connected || c.outgoing() >= chooser.LargeFlight || c.doors.Receiving()
+}
+
+// ownWay prefers the path in a crowd, where it costs the door least, and otherwise the connection. Either stands in for the other.
+func (s *Session) ownWay() way {
 	c, works := s.core, s.core.doors.ConnectionWorks()
 	prefersPath := c.doors.InCrowd() && s.duration >= shortLease+8*c.doors.Distance() && !c.hasManySessions() && c.now < s.route.checkAt
 	switch {
@@ -83,7 +82,7 @@ func (s *Session) renewBy(by way) *pb.RenewRequest {
 		return nil
 	}
 	c.doors.AwaitConfirmation(max(v.deadline.Add(-v.hold/3), min(c.now.Add(v.hold/4), v.deadline)), s.duration)
-	if c.set(&v.renewal, c.now.Add(c.jitter(s.retryAfter()))); by == noWay && !s.mayCopy() {
+	if c.set(&v.renewal, c.now.Add(c.renewalJitter(s.retryAfter()))); by == noWay && !s.mayCopy() {
 		return nil // Connected renews
 	}
 	v.number++
@@ -113,18 +112,18 @@ func (s *Session) checkConnectionLater() {
 	s.route.checkAt = s.core.now.Add(s.core.jitter(checkConnectionEvery))
 }
 
-// retryAfter returns how long a renewal that goes now may take before the next follows.
+// retryAfter returns how long a try that goes now may take before the next follows. A late answer brings no more tries, but loss must.
 func (s *Session) retryAfter() time.Duration {
-	c, retry := s.core, min(s.duration/6, longestRenewalRetry)
-	// With no connection, datagrams are the only way, and any may be lost. The service keeps the session a little longer than the holder.
-	if c.isBehindOwnTraffic() || !c.connected && c.doors.IsExpiring() && c.now < s.validity.deadline.Add(s.duration/5) {
-		return retry / 2
+	c, retry := s.core, s.duration/retryShare
+	left, crowd := s.validity.deadline.Sub(c.now)+retry, c.doors.InCrowd() // the service keeps the session that much longer than the holder
+	if left > 0 && c.dependsOnDatagrams() && (!crowd || c.connected || c.doors.IsExpiring()) {
+		return min(max(left/hurriedShare, s.duration/leastShare), longestRenewalRetry)
 	}
-	if c.doors.InCrowd() {
-		retry = s.duration / 6
+	if !crowd {
+		retry = min(retry/2, longestRenewalRetry)
 	}
-	if retry = c.doors.Stretch(retry); !c.doors.CanResend() {
-		retry = max(retry, s.Remaining()/2)
+	if crowd || c.hasWorkingWay() || !c.doors.IsExpiring() {
+		retry = c.doors.Stretch(retry)
 	}
 	return min(retry, s.renewalGap(), longestRenewalGap)
 }
@@ -141,15 +140,18 @@ func (s *Session) nextRenewal(r renewal, hold time.Duration, u *pb.SessionUpdate
 		gap = max(min(asked, hold/2-c.doors.Distance()/2), s.duration/6)
 	}
 	gap = min(gap, hold/2, longestRenewalGap)
-	wait := c.jitter(gap)
-	if c.doors.InCrowd() { // it is spread out already, and every renewal counts
-		wait = gap - (gap-wait)/4
-	}
-	next := c.onGrid(r.sentAt.Add(wait), min(s.duration, 3*longestRenewalGap)/renewalSlots)
+	next := c.onGrid(r.sentAt.Add(c.renewalJitter(gap)), min(s.duration, 3*longestRenewalGap)/renewalSlots)
 	if p := &c.path; p.rider == nil || p.rider == s || p.rideFrom < c.now {
 		p.rider, p.rideFrom = s, next.Add(-gap/rideShare)
 	}
 	return next
+}
+
+func (c *Core) renewalJitter(d time.Duration) time.Duration {
+	if c.doors.InCrowd() { // it is spread out already, and every renewal counts
+		return d - (d-c.jitter(d))/4
+	}
+	return c.jitter(d)
 }
 
 // ride follows an append that has gone on the path when a renewal is nearly due.
@@ -188,7 +190,7 @@ func (s *Session) confirmCall(r renewal, u *pb.SessionUpdate) {
 func (s *Session) noteConfirmed(number uint64) {
 	c, r := s.core, &s.route
 	r.tries, r.copies = min(r.tries, int(s.validity.number-number)), 0
-	r.stranded, r.confirmedAt = s.strandedFor(), c.now
+	r.stranded, r.confirmedAt, r.awaitedAt = s.strandedFor(), c.now, c.now
 	c.doors.Confirmed(s.duration)
 }
 
@@ -221,8 +223,3 @@ func (s *Session) dropRenewals(which func(renewal) bool) (dropped bool) {
 }
 
 func sentBy(by way) func(renewal) bool { return func(r renewal) bool { return r.call.way == by } }
-
-// isBehindOwnTraffic reports whether answers may be slow only for the client's own events or pages. Renewals cost next to nothing beside those.
-func (c *Core) isBehindOwnTraffic() bool {
-	return c.outgoing() >= chooser.LargeFlight || c.doors.Receiving()
-}

@@ -96,12 +96,15 @@ func (s *Sender) SetPass(given *pb.Pass) bool {
 }
 
 // Send sends a renewal to one door, without blocking. try counts the session's datagrams since its last
-// confirmation, so that each goes to another door.
+// confirmation, so that each goes to another door. While the pass is outdated, each try also asks for a new one.
 func (s *Sender) Send(r *pb.RenewRequest, try int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pass == nil || s.ctx.Err() != nil {
 		return
+	}
+	if s.outdated && s.spare != nil { // the renewal goes too, since the notice may have been false
+		s.sendTo(s.spare.door, s.spare.request())
 	}
 	if s.order == nil || try >= len(s.order) && try%len(s.order) == 0 {
 		s.learnDoors()
