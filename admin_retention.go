@@ -27,6 +27,15 @@ func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark 
 	return shardInfoOf(reply.GetShard()), err
 }
 
+// UnreadBy describes each consumer group and each pool that would stop if a stream were trimmed below before. A server of 0.6.0 names none.
+func (a Admin) UnreadBy(ctx context.Context, shard string, before Seq) ([]string, error) {
+	if err := checkNames(shard); err != nil {
+		return nil, err
+	}
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{Shard: shard, UnreadBefore: uint64(before)}}}, 0)
+	return reply.GetShard().GetUnreadBy(), err
+}
+
 // Retention limits each stream that it matches. An exact name wins, then the longest prefix.
 type Retention struct {
 	Name     string
@@ -38,6 +47,10 @@ type Retention struct {
 	// Ambiguous is set only in a list, on a rule for "scans*" that release 0.2.0 set as "scans". Until the rule is set again
 	// under either name, a stream such as "scans-hr/7" loses only what its next rule would delete too. PutRetention refuses it.
 	Ambiguous bool
+	// MaxAge keeps an inbox's events until its pools have handled them, unless the rule is Strict. It also keeps all that came after the saved
+	// positions of the consumer groups in WaitFor. MaxBytes waits for nobody. Before cluster version 7 neither can be set, and no rule waits.
+	Strict  bool
+	WaitFor []string
 }
 
 // PutRetention sets a rule, or removes it if it has neither limit. A rule may come before its streams,
@@ -48,13 +61,16 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 			return err
 		}
 	}
+	if err := checkNames(r.WaitFor...); err != nil {
+		return err
+	}
 	if r.MaxAge < 0 {
 		return invalid(errors.New("a retention rule's age cannot be negative"))
 	}
 	if r.Ambiguous {
 		return invalid(fmt.Errorf("the rule for %q is ambiguous: choose its name, with or without the last *, and clear Ambiguous", r.Name))
 	}
-	rule := &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes}
+	rule := &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes, Strict: r.Strict, WaitFor: r.WaitFor}
 	if err := a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}); err != nil {
 		return err
 	}
@@ -70,7 +86,7 @@ func (a Admin) Retention(ctx context.Context) ([]Retention, error) {
 	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{}}}, 0)
 	var rules []Retention
 	for _, r := range reply.GetRetention().GetRules() {
-		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: r.MaxAge(), MaxBytes: r.MaxBytes, Ambiguous: r.Ambiguous})
+		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: r.MaxAge(), MaxBytes: r.MaxBytes, Ambiguous: r.Ambiguous, Strict: r.Strict, WaitFor: r.WaitFor})
 	}
 	return rules, err
 }

@@ -78,6 +78,8 @@ type Status struct {
 	Slow []string
 	// FailingShards sums up PoolInfo.Failing over the active pools. They do not make the cluster degraded either.
 	FailingShards uint64
+	// Retention has a sentence about each reader that retention waits for, and each that a trim has stopped. It may be some seconds old.
+	Retention []string
 	// Leader is a member's id, or 0 if there is none.
 	Leader, Term             uint64
 	Members                  []MemberStatus
@@ -107,7 +109,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
 		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(), FailingShards: s.GetFailingShards(),
 		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(), ClusterVersion: int(s.GetClusterVersion()),
-		DoorZones: s.GetDoorZones(), PreferredZones: s.GetPreferredZones(),
+		DoorZones: s.GetDoorZones(), PreferredZones: s.GetPreferredZones(), Retention: s.GetRetention(),
 	}
 	for _, p := range s.GetPrograms() {
 		status.Programs = append(status.Programs, NodeProgram{p.GetNode(), p.GetRelease(), int(p.GetNewestVersion())})

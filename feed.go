@@ -495,6 +495,9 @@ type PageOptions struct {
 	MaxEvents int
 	// SkipTrimmed is as for a feed.
 	SkipTrimmed bool
+	// Durable is for a consumer that keeps several pages in memory before it stores them. It is given each position that would be saved, and
+	// returns the latest one whose events are all stored, or nil to save none. A retention rule that waits for the group then keeps the others.
+	Durable func(reached []byte) []byte
 	// Position takes a []byte, and makes Pages act as PagesFrom. Its type tells a nil slice, which an empty database
 	// gives and which means the beginning, from no position at all.
 	//
@@ -542,6 +545,10 @@ func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage)
 	save := func(position []byte) error {
 		if !progressed {
 			return nil
+		} else if o.Durable != nil {
+			if position = o.Durable(position); len(position) == 0 {
+				return nil
+			}
 		}
 		if _, unsaved = s.lease.Append(position); unsaved == nil {
 			s.saved = position

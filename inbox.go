@@ -34,14 +34,16 @@ type Inbox struct {
 type Backlog struct {
 	Inbox  string
 	Events uint64
-	// Age is that of the oldest of them. It is up to an eighth too low, and at most the time since the server started.
+	// Age is that of the oldest of them. It is up to an eighth too low.
 	Age time.Duration
+	// AgeUnknown says that this event is from before the server started, and could not be read yet. It may be much older than Age.
+	AgeUnknown bool
 	// Trimmed counts the events that were trimmed before they were handled. Their block has stopped.
 	Trimmed uint64
 }
 
 func backlogOf(b *pb.Backlog) Backlog {
-	return Backlog{b.GetInbox(), b.GetEvents(), millis(b.GetAgeMs()), b.GetTrimmed()}
+	return Backlog{b.GetInbox(), b.GetEvents(), millis(b.GetAgeMs()), b.GetAgeUnknown(), b.GetTrimmed()}
 }
 
 // InboxInfo describes an inbox.

@@ -49,6 +49,8 @@ type stateKeeper struct {
 	state  InboxState
 	stream string
 
+	// Until there is a snapshot, one is due at once. It tells retention that the inbox must keep the later events.
+	exists    bool
 	saved     Seq // the last event that the latest snapshot includes
 	size      int
 	due, free clock.Instant // the next must be taken by then, and not before then
@@ -95,7 +97,7 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		k.saved, k.size = handled, len(data)
+		k.exists, k.saved, k.size = true, handled, len(data)
 		return k.state.UnmarshalBinary(data)
 	}
 }
@@ -126,7 +128,7 @@ func (k *stateKeeper) replay(ctx context.Context, from *Seq) error {
 // saveIfDue is called between two pages.
 func (k *stateKeeper) saveIfDue(ctx context.Context) error {
 	now := k.client.clock.Now()
-	if k.last == k.saved {
+	if k.exists && k.last == k.saved {
 		k.due = now.Add(snapshotAge)
 	}
 	if now < k.free || now < k.due && int(k.last-k.saved) < max(snapshotEvents, k.size/bytesPerEvent) {
@@ -173,6 +175,6 @@ func (k *stateKeeper) save(ctx context.Context, store *Lease) error {
 	if _, err := store.Flush(ctx); err != nil {
 		return err
 	}
-	k.saved, k.size, k.due = k.last, len(data), k.client.clock.Now().Add(snapshotAge)
+	k.exists, k.saved, k.size, k.due = true, k.last, len(data), k.client.clock.Now().Add(snapshotAge)
 	return nil
 }

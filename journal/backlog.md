@@ -20,11 +20,10 @@ A holder can write any cursor, and so name any inbox. The answer therefore goes 
 | --- | --- |
 | Read each block's next event | Exact. But a scrape of 4,096 blocks that are a day behind would wait for the archive |
 | Keep times in the state | Every server would log and snapshot what only a metric needs |
-| **Each server notes the partitions' ends each second, and thins the old notes** | Chosen. A day takes under 200 notes. The age starts again when a server does, and the count of events does not |
+| **Each server notes the partitions' ends each second, and thins the old notes** | Chosen. A day takes under 200 notes. Alone, it [lost events after a restart](bugs/backlog-age-starts-again-with-its-server.md), so an event from before the first note is now read |
 
 Only the chosen ones were built.
 
 ## Not done
 
-A rule does not yet wait for a pool or a group. `trim` does not refuse, and the status does not name a group that retention has passed, since that takes a read for each share.
-The refusals of `pool grow` and `retention set` are the command's, so a program that calls the API meets neither.
+The refusals of `pool grow`, `trim` and `retention set` are the command's, so a program that calls the API meets none of them. [Another entry](retention-waits.md) has the rules that wait.

@@ -342,3 +342,26 @@ func TestKafkaGetsNoEventAheadOfOneThatItHasRefused(t *testing.T) {
 		t.Error("no request was refused")
 	}
 }
+
+func TestTheGroupSavesNoPositionPastTheEventsOfAnOpenFile(t *testing.T) {
+	r := newTrial(t)
+	admin := r.cluster.Client().Admin()
+	copying := r.start("parquet", "out", t.TempDir(), "--file-age=1h")
+	r.grow(10)
+	needed := func() bool {
+		readers, err := admin.UnreadBy(t.Context(), "scans/0", 2)
+		check(t, err)
+		return len(readers) > 0
+	}
+	await(t, "the copy has had its shares for a while", func() bool {
+		group, err := admin.Pool(t.Context(), "out")
+		if check(t, err); !needed() {
+			t.Fatal("retention could delete events that are in no file")
+		}
+		return group.Held == shares && group.Lag > 4*time.Second
+	})
+	check(t, copying.Process.Signal(syscall.SIGTERM))
+	check(t, copying.Wait())
+	r.start(copying.Args[1 : len(copying.Args)-1]...)
+	await(t, "the group has passed the closed files", func() bool { return !needed() })
+}

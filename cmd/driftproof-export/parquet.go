@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -49,6 +50,14 @@ type shareExport struct {
 
 	open *draft          // or nil
 	due  <-chan struct{} // is closed when that is old enough
+
+	// The reader counts the events that it hands over. filed says how many of them are in files, and where those end.
+	filed atomic.Pointer[filed]
+}
+
+type filed struct {
+	events   int64
+	position []byte
 }
 
 type pageOrError struct {
@@ -59,9 +68,18 @@ type pageOrError struct {
 // pages reads in the background, since a file must close on time though no page comes.
 func (e *shareExport) pages(ctx context.Context) <-chan pageOrError {
 	pages, from := make(chan pageOrError), e.files.latest.Position
+	e.filed.Store(&filed{position: from})
 	go func() {
 		defer close(pages)
-		for page, err := range e.share.PagesFrom(from, driftproof.PageOptions{}) {
+		var handed int64
+		durable := func(reached []byte) []byte {
+			if f := e.filed.Load(); f.events < handed {
+				return f.position
+			}
+			return reached
+		}
+		for page, err := range e.share.PagesFrom(from, driftproof.PageOptions{Durable: durable}) {
+			handed += int64(len(page.Events))
 			select {
 			case pages <- pageOrError{page, err}:
 			case <-ctx.Done():
@@ -113,6 +131,7 @@ func (e *shareExport) store(ctx context.Context) error {
 	err := e.files.add(ctx, e.open)
 	if err == nil {
 		e.progress.exported.Add(e.open.events)
+		e.filed.Store(&filed{e.filed.Load().events + e.open.events, e.files.latest.Position})
 	}
 	return err
 }

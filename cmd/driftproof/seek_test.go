@@ -11,7 +11,8 @@ func TestAnOperatorFreesAShareAndABlock(t *testing.T) {
 	s.pipe("a\nb\nc\n", "append", "dock").exits(0)
 	peek := func() string { return s.ok("group", "peek", "billing", "--share", "0") }
 	s.equal(peek(), "dock\t1\ta\n")
-	s.start("trim", "dock", "--before", "2").exits(0, "group skip billing --trimmed")
+	s.start("trim", "dock", "--before", "2").exits(1, `needed by the group "billing"`)
+	s.ok("trim", "dock", "--before", "2", "--force")
 	s.start("group", "peek", "billing", "--share", "0").exits(1, "trimmed")
 	s.ok("group", "skip", "billing", "--trimmed")
 	s.equal(peek(), "dock\t2\tb\n")

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 type trimCmd struct {
@@ -17,6 +19,7 @@ type trimCmd struct {
 	Before uint64 `required:"" xor:"end" placeholder:"N" help:"Delete the events with lower numbers."`
 	All    bool   `required:"" xor:"end" help:"Delete every event so far."`
 	Mark   string `help:"With --before: the mark that 'read --json' gave with the event before N, or 'any' if you got N after the last recovery or restore."`
+	Force  bool   `help:"Delete events that a consumer group or an inbox's pool has yet to read, which stops it."`
 }
 
 func (trimCmd) Help() string {
@@ -42,9 +45,16 @@ func (c trimCmd) Run(a *app) error {
 		case before > s.Next:
 			return fmt.Errorf("--before %d is past the end of %q, which keeps %s; to delete all of it, use --all", before, c.Shard, kept(s))
 		}
+		if !c.Force {
+			if readers, err := admin.UnreadBy(ctx, c.Shard, before); err != nil {
+				return fmt.Errorf("checking who has yet to read those events, which --force leaves out: %w", err)
+			} else if len(readers) > 0 {
+				return fmt.Errorf("those events are still needed by %s: wait for that, or add --force. A group then stops until `driftproof group skip --trimmed`, "+
+					"and a block until `driftproof pool seek`", strings.Join(readers, " and "))
+			}
+		}
 		if s, err = admin.TrimWithMark(ctx, c.Shard, before, mark); err == nil {
 			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
-			noteGroupsOf(ctx, client, c.Shard)
 		}
 		return err
 	})
@@ -59,9 +69,11 @@ type retentionCmd struct {
 func (retentionCmd) Help() string {
 	return `With no rule, everything is kept. A rule limits each stream that it matches, not their sum. An exact name wins, then the longest prefix. Age is counted in service time, so no jump of a clock deletes anything.
 
+An age limit keeps an inbox's events until its pools have handled them, and waits for the groups that you name. A size limit waits for nobody.
+
 Examples:
 
-    driftproof retention set scans/ --prefix --max-age 7d
+    driftproof retention set scans/ --prefix --max-age 7d --wait-for billing
     driftproof retention set debug-log --max-bytes 100MiB
     driftproof retention remove scans/ --prefix`
 }
@@ -79,46 +91,69 @@ type retentionSetCmd struct {
 	ruleName
 	MaxAge   age      `placeholder:"AGE" help:"Delete events older than this, such as 36h or 7d."`
 	MaxBytes byteSize `placeholder:"SIZE" help:"Delete the oldest events past this size, such as 10GiB."`
-	Force    bool     `help:"Set an age limit though a consumer group or an inbox's pool is further behind than that."`
+	Strict   bool     `help:"Let the age limit delete an inbox's events that its pools have not handled."`
+	WaitFor  []string `placeholder:"GROUP" sep:"none" help:"Let the age limit delete nothing that this consumer group has yet to read. May be repeated."`
+	Force    bool     `help:"Set an age limit though a reader that it does not wait for is further behind than that."`
 }
 
 func (c retentionSetCmd) Run(a *app) error {
 	if c.MaxAge == 0 && c.MaxBytes == 0 {
 		return &exitError{exitUsage, errors.New("give --max-age, --max-bytes or both")}
 	}
+	rule := driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes), Strict: c.Strict, WaitFor: c.WaitFor}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		admin := client.Admin()
-		pools, err := admin.Pools(ctx)
-		if err != nil {
-			return err
+		notes, err := c.checkReaders(ctx, admin, rule)
+		if err == nil {
+			err = admin.PutRetention(ctx, rule)
 		}
-		rules, err := admin.Retention(ctx)
-		if err != nil {
-			return err
+		for i := 0; i < len(notes) && err == nil; i++ {
+			notef("%s", notes[i])
 		}
-		eases := slices.ContainsFunc(rules, func(r driftproof.Retention) bool {
-			return c.is(r) && 0 < r.MaxAge && r.MaxAge <= time.Duration(c.MaxAge)
-		})
-		readers := c.readersAmong(pools)
-		for _, r := range readers {
-			if c.MaxAge > 0 && r.behind > time.Duration(c.MaxAge) && !eases && !c.Force {
-				return fmt.Errorf("%s is %v behind, so this rule could delete events that it has not read: let it catch up, or add --force", r.name, r.behind.Round(time.Second))
-			}
-		}
-		if err := admin.PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes)}); err != nil {
-			return err
-		}
-		for _, r := range readers {
-			notef("%s reads these streams, and stops if it falls behind the limit", r.name)
-		}
-		return nil
+		return err
 	})
+}
+
+// checkReaders fails if the rule would pass a reader now, and returns a note on each that it may pass later.
+func (c retentionSetCmd) checkReaders(ctx context.Context, admin driftproof.Admin, rule driftproof.Retention) (notes []string, _ error) {
+	pools, err := admin.Pools(ctx)
+	readers := c.readersAmong(pools)
+	if err != nil || len(readers) == 0 {
+		return nil, err
+	}
+	rules, err := admin.Retention(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range readers {
+		passes := func(rule driftproof.Retention) bool {
+			waits := slices.Contains(rule.WaitFor, r.group) || r.group == "" && !rule.Strict && status.ClusterVersion >= version.V7
+			return rule.MaxAge > 0 && !waits
+		}
+		eases := slices.ContainsFunc(rules, func(old driftproof.Retention) bool { return c.is(old) && passes(old) && old.MaxAge <= rule.MaxAge })
+		switch {
+		case passes(rule) && r.behind > rule.MaxAge && !eases && !c.Force:
+			return nil, fmt.Errorf("%s is %v behind, so this rule could delete events that it has not read: let it catch up, have the rule wait for it, or add --force", r.name, r.behind.Round(time.Second))
+		case passes(rule) && r.unknown && !eases && !c.Force:
+			return nil, fmt.Errorf("%s is behind, and its next events cannot be read just now to learn their age: try again, or add --force", r.name)
+		case passes(rule):
+			notes = append(notes, r.name+" reads these streams, and stops if it falls behind the age limit")
+		case rule.MaxBytes > 0:
+			notes = append(notes, r.name+" reads these streams, and stops if it falls behind the size limit")
+		}
+	}
+	return notes, nil
 }
 
 // reader is a consumer group, or a pool that reads an inbox.
 type reader struct {
-	name   string
-	behind time.Duration
+	name, group string
+	behind      time.Duration
+	unknown     bool // it may be further behind
 }
 
 // readersAmong returns those that the rule could stop.
@@ -130,9 +165,9 @@ func (n ruleName) readersAmong(pools []driftproof.PoolInfo) (readers []reader) {
 		switch {
 		case p.State == driftproof.PoolRetired:
 		case p.Group != nil && !p.SkipsTrimmed && matches(p.Group.Prefix):
-			readers = append(readers, reader{fmt.Sprintf("the group %q", p.Name), p.Lag})
+			readers = append(readers, reader{fmt.Sprintf("the group %q", p.Name), p.Name, p.Lag, false})
 		case p.Backlog.Inbox != "" && matches(p.Backlog.Inbox+"/"):
-			readers = append(readers, reader{fmt.Sprintf("the pool %q", p.Name), p.Backlog.Age})
+			readers = append(readers, reader{fmt.Sprintf("the pool %q", p.Name), "", p.Backlog.Age, p.Backlog.AgeUnknown})
 		}
 	}
 	return readers
@@ -161,11 +196,13 @@ func (c retentionRemoveCmd) Run(a *app) error {
 type retentionListCmd struct{ format }
 
 type ruleView struct {
-	Name      string `json:"name"`
-	Prefix    bool   `json:"prefix"`
-	MaxAgeMs  int64  `json:"max_age_ms,omitempty"`
-	MaxBytes  uint64 `json:"max_bytes,omitempty"`
-	Ambiguous bool   `json:"ambiguous,omitempty"`
+	Name      string   `json:"name"`
+	Prefix    bool     `json:"prefix"`
+	MaxAgeMs  int64    `json:"max_age_ms,omitempty"`
+	MaxBytes  uint64   `json:"max_bytes,omitempty"`
+	Ambiguous bool     `json:"ambiguous,omitempty"`
+	Strict    bool     `json:"strict,omitempty"`
+	WaitFor   []string `json:"wait_for,omitempty"`
 }
 
 func (r ruleView) cells() []any {
@@ -175,7 +212,14 @@ func (r ruleView) cells() []any {
 	} else if r.Prefix {
 		match = "prefix"
 	}
-	return []any{fmt.Sprintf("%q", r.Name), match, orDash(age(r.MaxAgeMs) * age(time.Millisecond)), orDash(byteSize(r.MaxBytes))}
+	var options []string
+	if r.Strict {
+		options = append(options, "--strict")
+	}
+	for _, group := range r.WaitFor {
+		options = append(options, fmt.Sprintf("--wait-for %q", group))
+	}
+	return []any{fmt.Sprintf("%q", r.Name), match, orDash(age(r.MaxAgeMs) * age(time.Millisecond)), orDash(byteSize(r.MaxBytes)), orDash(strings.Join(options, " "))}
 }
 
 func (c retentionListCmd) Run(a *app) error {
@@ -184,8 +228,8 @@ func (c retentionListCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		return list(a.out, c.format, "NAME MATCH MAX_AGE MAX_BYTES", rules, func(r driftproof.Retention) ruleView {
-			return ruleView{r.Name, r.IsPrefix, r.MaxAge.Milliseconds(), r.MaxBytes, r.Ambiguous}
+		return list(a.out, c.format, "NAME MATCH MAX_AGE MAX_BYTES OPTIONS", rules, func(r driftproof.Retention) ruleView {
+			return ruleView{r.Name, r.IsPrefix, r.MaxAge.Milliseconds(), r.MaxBytes, r.Ambiguous, r.Strict, r.WaitFor}
 		})
 	})
 }

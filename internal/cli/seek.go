@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 type groupSeekCmd struct {
@@ -89,16 +88,6 @@ func (c groupSkipCmd) Run(a *app) error {
 		}
 		return err
 	})
-}
-
-// noteGroupsOf names the groups that a trim of a stream may have stopped. The trim stands even if they cannot be listed.
-func noteGroupsOf(ctx context.Context, client *driftproof.Client, stream string) {
-	pools, _ := client.Admin().Pools(ctx)
-	for _, p := range pools {
-		if p.Group != nil && !p.SkipsTrimmed && p.State != driftproof.PoolRetired && prefix.Covers(prefix.Parse(p.Group.Prefix), stream) {
-			notef("the group %[1]s reads this stream. If it had not reached the trimmed events, it stops until `driftproof group skip %[1]s --trimmed`", p.Name)
-		}
-	}
 }
 
 type poolSeekCmd struct {

@@ -94,6 +94,9 @@ func printStatus(out *output, s driftproof.Status) error {
 	if s.FailingShards > 0 {
 		out.printf("Handlers keep failing for %s, at each worker that was tried: see `driftproof pool describe` and the workers' logs.\n", counted(s.FailingShards, "shard"))
 	}
+	for _, note := range s.Retention {
+		out.printf("%s.\n", note)
+	}
 	totals := fmt.Sprintf("Sessions: %d. Shards: %d. Events: %d.", s.Sessions, s.Shards, s.Events)
 	switch s.Totals {
 	case driftproof.TotalsUnknown:
@@ -121,6 +124,7 @@ type statusView struct {
 	Reasons        []string          `json:"reasons"`
 	Slow           []string          `json:"slow"`
 	FailingShards  uint64            `json:"failing_shards"`
+	Retention      []string          `json:"retention,omitempty"`
 	Leader         uint64            `json:"leader"`
 	Term           uint64            `json:"term"`
 	Members        []memberView      `json:"members"`
@@ -143,7 +147,7 @@ func viewStatus(s driftproof.Status) statusView {
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
 		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
 		Slow: append([]string{}, s.Slow...), FailingShards: s.FailingShards, ClusterVersion: s.ClusterVersion, Programs: []programView{},
-		DoorZones: s.DoorZones, PreferredZones: s.PreferredZones,
+		DoorZones: s.DoorZones, PreferredZones: s.PreferredZones, Retention: s.Retention,
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())

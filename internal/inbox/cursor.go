@@ -43,3 +43,14 @@ func SuffixOf(inbox string) string {
 
 // Names reports whether the cursor says which inbox it belongs to.
 func (c Cursor) Names() bool { return len(c.Suffix) > 1 }
+
+var snapshotForm = regexp.MustCompile(`^[0-9]+ [0-9]+ ([0-9]+ [0-9a-f]+)$`)
+
+// ParseSnapshotCursor returns where a worker's state stands, if the cursor is that of a stream of its snapshots. Such a one has the numbers of
+// the latest snapshot's first and last part, and then the block's cursor.
+func ParseSnapshotCursor(text []byte) (Cursor, bool) {
+	if fields := snapshotForm.FindSubmatch(text); fields != nil {
+		return ParseCursor(fields[1])
+	}
+	return Cursor{}, false
+}

@@ -2241,9 +2241,11 @@ type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// With wait_ms, the reply waits that long for the shard's token or `held` to differ from these.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	KnownToken    uint64 `protobuf:"varint,3,opt,name=known_token,json=knownToken,proto3" json:"known_token,omitempty"`
-	KnownHeld     bool   `protobuf:"varint,4,opt,name=known_held,json=knownHeld,proto3" json:"known_held,omitempty"`
+	WaitMs     uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	KnownToken uint64 `protobuf:"varint,3,opt,name=known_token,json=knownToken,proto3" json:"known_token,omitempty"`
+	KnownHeld  bool   `protobuf:"varint,4,opt,name=known_held,json=knownHeld,proto3" json:"known_held,omitempty"`
+	// Without wait_ms: fills in ShardInfo.unread_by for the events below this number. A server of 0.6.0 ignores it.
+	UnreadBefore  uint64 `protobuf:"varint,5,opt,name=unread_before,json=unreadBefore,proto3" json:"unread_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,6 +2308,13 @@ func (x *DescribeRequest) GetKnownHeld() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetUnreadBefore() uint64 {
+	if x != nil {
+		return x.UnreadBefore
+	}
+	return 0
+}
+
 type ShardInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2328,7 +2337,9 @@ type ShardInfo struct {
 	// For a block: the service time since its cursor was last stored, or else since it was created.
 	CursorAgeMs *uint64 `protobuf:"varint,31,opt,name=cursor_age_ms,json=cursorAgeMs,proto3,oneof" json:"cursor_age_ms,omitempty"`
 	// In a list of shards, for a block of a pool that reads an inbox.
-	Backlog       *Backlog `protobuf:"bytes,32,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog *Backlog `protobuf:"bytes,32,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// If asked for: each consumer group and each pool that would stop if those events were trimmed, in words.
+	UnreadBy      []string `protobuf:"bytes,33,rep,name=unread_by,json=unreadBy,proto3" json:"unread_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2461,14 +2472,23 @@ func (x *ShardInfo) GetBacklog() *Backlog {
 	return nil
 }
 
+func (x *ShardInfo) GetUnreadBy() []string {
+	if x != nil {
+		return x.UnreadBy
+	}
+	return nil
+}
+
 // Backlog is what a block or a pool has yet to handle of its inbox. It is given once any block has handled an event, to a key that
 // reaches the inbox.
 type Backlog struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Inbox  string                 `protobuf:"bytes,1,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	Events uint64                 `protobuf:"varint,2,opt,name=events,proto3" json:"events,omitempty"`
-	// The age of the oldest of them, in service time. It is up to an eighth too low, and at most the time since the server started.
+	// The age of the oldest of them, in service time. It is up to an eighth too low.
 	AgeMs uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// That event is from before the server started, and could not be read yet. It may be much older than age_ms.
+	AgeUnknown bool `protobuf:"varint,5,opt,name=age_unknown,json=ageUnknown,proto3" json:"age_unknown,omitempty"`
 	// Events that were trimmed before they were handled. Their block has stopped.
 	Trimmed       uint64 `protobuf:"varint,4,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2524,6 +2544,13 @@ func (x *Backlog) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Backlog) GetAgeUnknown() bool {
+	if x != nil {
+		return x.AgeUnknown
+	}
+	return false
 }
 
 func (x *Backlog) GetTrimmed() uint64 {
@@ -4644,7 +4671,11 @@ type RetentionRule struct {
 	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Only in a list. Release 0.2.0 set this rule as "scans", which may or may not have meant "scans*". In the streams
 	// that only "scans*" covers, it deletes only what their next rule would delete too. Setting it again settles that.
-	Ambiguous     bool `protobuf:"varint,5,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`
+	Ambiguous bool `protobuf:"varint,5,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`
+	// The age limit deletes an inbox's events even if its pools have not handled them. Every rule from before cluster version 7 does.
+	Strict bool `protobuf:"varint,6,opt,name=strict,proto3" json:"strict,omitempty"`
+	// The age limit deletes nothing that came after the saved positions of these consumer groups. Both fields need cluster version 7.
+	WaitFor       []string `protobuf:"bytes,7,rep,name=wait_for,json=waitFor,proto3" json:"wait_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4712,6 +4743,20 @@ func (x *RetentionRule) GetAmbiguous() bool {
 		return x.Ambiguous
 	}
 	return false
+}
+
+func (x *RetentionRule) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
+func (x *RetentionRule) GetWaitFor() []string {
+	if x != nil {
+		return x.WaitFor
+	}
+	return nil
 }
 
 type ListRetentionRequest struct {
@@ -6217,6 +6262,8 @@ type ClusterStatus struct {
 	Slow []string `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`
 	// The sum of PoolInfo.failing over the active pools. These shards do not make the cluster degraded.
 	FailingShards uint64 `protobuf:"varint,39,opt,name=failing_shards,json=failingShards,proto3" json:"failing_shards,omitempty"`
+	// A sentence about each reader that retention waits for, and each that a trim has stopped. They do not make it degraded either.
+	Retention []string `protobuf:"bytes,42,rep,name=retention,proto3" json:"retention,omitempty"`
 	// The cluster's version, which decides the formats that its nodes speak and write.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What each server, storage node and gateway that answered is running.
@@ -6364,6 +6411,13 @@ func (x *ClusterStatus) GetFailingShards() uint64 {
 		return x.FailingShards
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetRetention() []string {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetClusterVersion() uint32 {
@@ -7023,14 +7077,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vsettlements\x18\x01 \x03(\v2\x19.driftproof.v1.SettlementR\vsettlements\";\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\x80\x01\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xa5\x01\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vknown_token\x18\x03 \x01(\x04R\n" +
 	"knownToken\x12\x1d\n" +
 	"\n" +
-	"known_held\x18\x04 \x01(\bR\tknownHeld\"\xa6\x03\n" +
+	"known_held\x18\x04 \x01(\bR\tknownHeld\x12#\n" +
+	"\runread_before\x18\x05 \x01(\x04R\funreadBefore\"\xc3\x03\n" +
 	"\tShardInfo\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x12\n" +
@@ -7046,13 +7101,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rexpires_in_ms\x18\v \x01(\rR\vexpiresInMs\x12\x1a\n" +
 	"\x06lag_ms\x18\x1e \x01(\x04H\x00R\x05lagMs\x88\x01\x01\x12'\n" +
 	"\rcursor_age_ms\x18\x1f \x01(\x04H\x01R\vcursorAgeMs\x88\x01\x01\x120\n" +
-	"\abacklog\x18  \x01(\v2\x16.driftproof.v1.BacklogR\abacklogB\t\n" +
+	"\abacklog\x18  \x01(\v2\x16.driftproof.v1.BacklogR\abacklog\x12\x1b\n" +
+	"\tunread_by\x18! \x03(\tR\bunreadByB\t\n" +
 	"\a_lag_msB\x10\n" +
-	"\x0e_cursor_age_ms\"h\n" +
+	"\x0e_cursor_age_ms\"\x89\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\x04R\x06events\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12\x18\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12\x1f\n" +
+	"\vage_unknown\x18\x05 \x01(\bR\n" +
+	"ageUnknown\x12\x18\n" +
 	"\atrimmed\x18\x04 \x01(\x04R\atrimmed\"U\n" +
 	"\x11ListShardsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
@@ -7222,14 +7280,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vTrimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\tR\x04mark\"\x99\x01\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\xcc\x01\n" +
 	"\rRetentionRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x03 \x01(\x04R\bmaxAgeMs\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1c\n" +
-	"\tambiguous\x18\x05 \x01(\bR\tambiguous\"\x16\n" +
+	"\tambiguous\x18\x05 \x01(\bR\tambiguous\x12\x16\n" +
+	"\x06strict\x18\x06 \x01(\bR\x06strict\x12\x19\n" +
+	"\bwait_for\x18\a \x03(\tR\awaitFor\"\x16\n" +
 	"\x14ListRetentionRequest\"K\n" +
 	"\x15ListRetentionResponse\x122\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1c.driftproof.v1.RetentionRuleR\x05rules\"\xca\x01\n" +
@@ -7374,7 +7434,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xa2\x06\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xc0\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -7391,7 +7451,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06totals\x18\f \x01(\tR\x06totals\x12-\n" +
 	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\x12\x12\n" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\x12%\n" +
-	"\x0efailing_shards\x18' \x01(\x04R\rfailingShards\x12'\n" +
+	"\x0efailing_shards\x18' \x01(\x04R\rfailingShards\x12\x1c\n" +
+	"\tretention\x18* \x03(\tR\tretention\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
 	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\x12J\n" +
 	"\n" +

@@ -101,11 +101,13 @@ type Controller struct {
 	keepTrimmed atomic.Int32
 	keeper      archiveKeeper
 	retention   *retention // nil unless this server leads and there are rules; belongs to updateSweeps
+	overdue     overdue
 }
 
 // New returns a controller that sends ledgers and routes reads, and does nothing else before Start. It works until ctx ends.
 func New(ctx context.Context, cfg Config, server Server) *Controller {
 	c := &Controller{Nodes: newNodes(ctx, cfg), cfg: cfg, server: server, ctx: ctx, news: wake.NewBell()}
+	c.overdue.trims = map[wire.ShardID]overdueTrim{}
 	c.managed.Store(&[]*Node{c.Nodes.own})
 	return c
 }
@@ -114,6 +116,7 @@ func New(ctx context.Context, cfg Config, server Server) *Controller {
 func (c *Controller) Start() {
 	c.tasks.Go(c.run)
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.updateSweeps) })
+	c.tasks.Go(c.keepTrimmingOverdue)
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.surveyLabels) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.lendLedgers) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, visitEvery, c.visitCallers) })

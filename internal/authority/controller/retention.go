@@ -129,8 +129,12 @@ func (t *retention) start(sets int) {
 	for ; t.sets < sets; t.sets++ {
 		set := wire.SetID(t.sets)
 		for _, ages := range t.ageGroups() {
-			longestRest := min(max(ages[0]/restsPerAge, leastRestCap), maxSweepRest)
-			t.repeat(&t.failing[set], false, longestRest, func(s *sweep) error { return s.byAge(set, ages) })
+			t.repeatByAge(set, ages, nil)
+		}
+		for _, rule := range t.rules {
+			if len(rule.GetWaitFor()) > 0 {
+				t.repeatByAge(set, []time.Duration{t.ageOf(rule)}, rule)
+			}
 		}
 		if bySize {
 			t.repeat(&t.failing[set], true, maxSweepRest, func(s *sweep) error { return s.bySize(set) })
@@ -141,11 +145,21 @@ func (t *retention) start(sets int) {
 	}
 }
 
+// repeatByAge sweeps the streams of one rule that waits for groups, or if that is nil, those of all other rules with some age limits.
+func (t *retention) repeatByAge(set wire.SetID, ages []time.Duration, waiting *pb.RetentionRule) {
+	t.repeat(&t.failing[set], false, min(max(ages[0]/restsPerAge, leastRestCap), maxSweepRest), func(s *sweep) error {
+		if err := s.waitForGroups(waiting); err != nil {
+			return err
+		}
+		return s.byAge(set, ages)
+	})
+}
+
 // ageGroups returns the age limits of each sweep, in order. The longest share, since they are the likeliest to fall in the archive.
 func (t *retention) ageGroups() (groups [][]time.Duration) {
 	var ages []time.Duration
 	for _, rule := range t.rules {
-		if age := t.ageOf(rule); age > 0 {
+		if age := t.ageOf(rule); age > 0 && len(rule.GetWaitFor()) == 0 {
 			ages = append(ages, age)
 		}
 	}
@@ -167,6 +181,10 @@ type sweep struct {
 	sources []query.Source
 	// since is the log index of the state at the last sweep of this kind that was whole, or zero.
 	since uint64
+	// ofSizes says that it applies size limits, which wait for no reader.
+	ofSizes bool
+	// waiting is the one rule that it applies, if that waits for groups.
+	waiting *pb.RetentionRule
 
 	batching sync.Mutex
 	batch    *pb.TrimMany
@@ -182,7 +200,7 @@ func (t *retention) repeat(failing *atomic.Int32, bySize bool, longestRest time.
 		var sinceTime time.Duration
 		failed := false
 		for rest := time.Duration(0); clock.Sleep(t.repeating, t.cfg.Clock, rest) == nil; {
-			began, s := t.cfg.Clock.Now(), &sweep{retention: t, since: since, batch: new(pb.TrimMany)}
+			began, s := t.cfg.Clock.Now(), &sweep{retention: t, since: since, ofSizes: bySize, batch: new(pb.TrimMany)}
 			s.commits, s.ctx = errgroup.WithContext(t.ctx)
 			s.commits.SetLimit(trimsAtOnce)
 			index, err := t.server.ViewAs(t.leading, func(m *state.Machine) error {
@@ -242,9 +260,14 @@ func (s *sweep) submit(found *pb.TrimMany) error {
 	for s.ctx.Err() == nil {
 		var trims *pb.TrimMany
 		if _, err := s.server.ViewAs(s.leading, func(m *state.Machine) error {
-			trims = s.stillDue(m, found)
+			if trims = s.stillDue(m, found); !s.ofSizes {
+				s.overdue.take(m, s.retention, trims)
+			}
 			return nil
 		}); err != nil || len(trims.GetShardIds()) == 0 {
+			return err
+		}
+		if err := s.checkGroupsAhead(); err != nil {
 			return err
 		}
 		if err := s.server.Submit(s.ctx, s.leading, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}}); pb.CodeOf(err) != pb.Code_CODE_SUPERSEDED {
@@ -263,7 +286,7 @@ func (t *retention) stillDue(m *state.Machine, found *pb.TrimMany) *pb.TrimMany 
 	} else if m.RecoveryFloor() == t.floor {
 		for i, id := range found.ShardIds {
 			then, now := m.RetentionAmong(t.rules, wire.ShardID(id)), m.Retention(wire.ShardID(id))
-			if then.GetMaxAgeMs() == now.GetMaxAgeMs() && then.GetMaxBytes() == now.GetMaxBytes() {
+			if then.GetMaxAgeMs() == now.GetMaxAgeMs() && then.GetMaxBytes() == now.GetMaxBytes() && slices.Equal(then.GetWaitFor(), now.GetWaitFor()) {
 				due.ShardIds, due.Before = append(due.ShardIds, id), append(due.Before, found.Before[i])
 			}
 		}
@@ -309,7 +332,8 @@ func (s *sweep) byAge(set wire.SetID, ages []time.Duration) error {
 		return nil
 	}
 	return s.expire(set, s.limits(set, func(m *state.Machine, id wire.ShardID) storage.Limit {
-		if age := s.ageOf(m.RetentionAmong(s.rules, id)); slices.Contains(ages, age) {
+		rule := m.RetentionAmong(s.rules, id)
+		if age := s.ageOf(rule); slices.Contains(ages, age) && (rule == s.waiting || s.waiting == nil && len(rule.GetWaitFor()) == 0) {
 			return storage.Limit{Age: age}
 		}
 		return storage.Limit{}

@@ -15,7 +15,7 @@ import (
 )
 
 // How far a pool's blocks are behind its inbox. Reading the age of each block's next event could cost a scrape thousands of requests
-// to the archive. So every server notes now and then where the partitions end. See journal/backlog.md.
+// to the archive. So every server notes now and then where the partitions end, and reads only the events from before its first note. See journal/backlog.md.
 const (
 	// NoteInboxesEvery is the finest step of an age.
 	NoteInboxesEvery = time.Second
@@ -52,11 +52,17 @@ func (g growth) age(partition int, seq wire.Seq, now time.Duration) time.Duratio
 	return 0
 }
 
+// beginsAfter reports whether an event may be older than the first note.
+func (g growth) beginsAfter(partition int, seq wire.Seq) bool {
+	return len(g) == 0 || partition < len(g[0].partitions) && g[0].partitions[partition].Next > seq
+}
+
 // inboxNotes has the growth of each inbox since the server started, or since a recovery, which may have taken numbers back.
 type inboxNotes struct {
 	mu    sync.Mutex
 	floor wire.Token
 	of    map[string]growth
+	dates map[blockOf]eventDate
 }
 
 func (n *inboxNotes) get(name string, floor wire.Token) growth {
@@ -85,6 +91,9 @@ func (r *Readers) NoteInboxes() {
 	}
 	r.inboxes.mu.Lock()
 	defer r.inboxes.mu.Unlock()
+	if r.inboxes.floor != floor {
+		r.inboxes.dates = nil
+	}
 	r.inboxes.floor, r.inboxes.of = floor, all
 }
 
@@ -96,7 +105,13 @@ func reachOf(key uint64) Reach {
 }
 
 // Backlogs returns one for each partition of the inbox that a pool reads, or none.
-func (r *Readers) Backlogs(view Viewer, pool string, reach Reach) (all []*pb.Backlog, err error) {
+func (r *Readers) Backlogs(view Viewer, pool string, reach Reach) ([]*pb.Backlog, error) {
+	all, _, err := r.backlogs(view, pool, reach)
+	return all, err
+}
+
+// backlogs also returns the blocks' next events that the notes cannot date, and that have not been read.
+func (r *Readers) backlogs(view Viewer, pool string, reach Reach) (all []*pb.Backlog, unread []nextEvent, err error) {
 	var name string
 	var partitions []state.Partition
 	var cursors []string
@@ -111,26 +126,43 @@ func (r *Readers) Backlogs(view Viewer, pool string, reach Reach) (all []*pb.Bac
 	})
 	growth, suffix := r.inboxes.get(name, floor), inbox.SuffixOf(name)
 	for i, p := range partitions {
-		var c inbox.Cursor // a block that is missing or stopped by its cursor has handled nothing
-		if i < len(cursors) {
-			if c, _ = inbox.ParseCursor([]byte(cursors[i])); c.Suffix == inbox.PastEnd || c.Names() && c.Suffix != suffix {
-				c = inbox.Cursor{}
-			}
-		}
+		c := blockCursor(cursors, i, suffix)
 		wanted := min(wire.Seq(c.Handled)+1, p.Next)
 		next := max(wanted, p.First)
 		b := &pb.Backlog{Inbox: name, Events: uint64(p.Next - next), AgeMs: uint64(growth.age(i, next, now).Milliseconds())}
 		if c.Suffix != inbox.SkipsTrimmed {
 			b.Trimmed = uint64(next - wanted)
 		}
+		if next < p.Next && growth.beginsAfter(i, next) {
+			e := nextEvent{blockOf{pool, name, i}, next, floor}
+			date := r.inboxes.date(e)
+			if b.AgeUnknown = date.seq == 0 || date.seq > next; !b.AgeUnknown {
+				b.AgeMs = uint64(max(now-date.at, 0).Milliseconds())
+			}
+			if date.seq != next {
+				unread = append(unread, e)
+			}
+		}
 		all = append(all, b)
 	}
-	return all, err
+	return all, unread, err
+}
+
+// blockCursor takes it that a block which is missing, or is stopped by its cursor, has handled nothing.
+func blockCursor(cursors []string, block int, suffix string) (c inbox.Cursor) {
+	if block < len(cursors) {
+		c, _ = inbox.ParseCursor([]byte(cursors[block]))
+	}
+	if c.Suffix == inbox.PastEnd || c.Names() && c.Suffix != suffix {
+		return inbox.Cursor{}
+	}
+	return c
 }
 
 func totalOf(backlogs []*pb.Backlog) (total *pb.Backlog) {
 	for _, b := range backlogs {
-		total = &pb.Backlog{Inbox: b.Inbox, Events: total.GetEvents() + b.Events, AgeMs: max(total.GetAgeMs(), b.AgeMs), Trimmed: total.GetTrimmed() + b.Trimmed}
+		total = &pb.Backlog{Inbox: b.Inbox, Events: total.GetEvents() + b.Events, AgeMs: max(total.GetAgeMs(), b.AgeMs), Trimmed: total.GetTrimmed() + b.Trimmed,
+			AgeUnknown: total.GetAgeUnknown() || b.AgeUnknown}
 	}
 	return total
 }

@@ -38,6 +38,8 @@ type feedPage struct {
 	fresh   bool         // a feed of a subject begins with this page
 	at      position     // exactly after what the page has
 	group   *state.Group // nil unless the feed is a share of one
+	// probing says that the server reads the share for itself, with no key and whoever holds it.
+	probing bool
 	// inherited says that the prefix is wider than the caller gave it. See resumedPrefix.
 	inherited bool
 	// For a share that was moved to a time, start stands in for the position until that time has come and it has been told of the doubted streams.
@@ -135,7 +137,12 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
-			if err = refreshGroup(m, f.key, req.GetGroup(), f.group); err != nil { // it may skip more than it did before a wait
+			if f.probing {
+				err = checkSameGroup(m.GroupNamed(req.GetGroup()), req.GetGroup(), f.group)
+			} else {
+				err = refreshGroup(m, f.key, req.GetGroup(), f.group) // it may skip more than it did before a wait
+			}
+			if err != nil {
 				return err
 			}
 			if len(req.GetPosition()) == 0 && !f.group.Resized() {
@@ -150,7 +157,9 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 				}
 			}
 			first, count := m.WidestRange(req.GetGroup())
-			f.at.Share.WideFirst, f.at.Share.WideCount, share = uint32(first), count, m.Share(req.GetGroup(), req.GetPart())
+			if f.at.Share.WideFirst, f.at.Share.WideCount = uint32(first), count; !f.probing {
+				share = m.Share(req.GetGroup(), req.GetPart())
+			}
 		}
 		for set := range m.SetCount() {
 			f.added = append(f.added, m.Added(wire.SetID(set)))

@@ -108,10 +108,17 @@ func refreshGroup(m *state.Machine, key uint64, name string, group *state.Group)
 	now, err := m.Group(key, name)
 	if err != nil {
 		return err
-	} else if group.Shares != 0 && (now.Index != group.Index || now.Shares != group.Shares) {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the group %q has just been resized, or deleted and created again: ask again", name)
+	} else if err := checkSameGroup(&now, name, group); err != nil {
+		return err
 	}
 	*group = now
+	return nil
+}
+
+func checkSameGroup(now *state.Group, name string, copied *state.Group) error {
+	if now == nil || copied.Shares != 0 && (now.Index != copied.Index || now.Shares != copied.Shares) {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the group %q has just been resized, or deleted and created again: ask again", name)
+	}
 	return nil
 }
 

@@ -36,6 +36,9 @@ func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
 		resp, err := a.LookUp(req)
 		if shard := resp.GetShard(); shard != nil {
 			resp.NonePushed = !a.pushed.has(wire.ShardID(shard.GetShardId()), a.cfg.Clock.Now())
+			if before := wire.Seq(known.GetUnreadBefore()); before > 0 {
+				shard.UnreadBy, err = a.unreadBy(shard, before)
+			}
 		}
 		return resp, err
 	}
@@ -73,6 +76,13 @@ func (r *Readers) List(ctx context.Context, req *pb.Request) (*pb.Response, erro
 	}
 	if err := r.addBlockBacklogs(req.GetKeyId(), resp.GetShards().GetShards()); err != nil {
 		return nil, err
+	}
+	dating, cancel := clock.WithTimeout(ctx, r.cfg.Clock, datingWait)
+	defer cancel()
+	for _, info := range resp.GetPools().GetPools() {
+		if info.GetSpec().GetPartitions() > 0 {
+			r.date(dating, info.GetSpec().GetName(), false)
+		}
 	}
 	return resp, r.AddLag(ctx, r.server.View, resp.GetPools().GetPools(), reachOf(req.GetKeyId()))
 }

@@ -38,7 +38,7 @@ func (r *Replica) noteRecovery(out *state.Outcome) {
 	}
 	for _, rule := range out.DroppedRules {
 		r.cfg.Logger.Warn("the recovery has removed a retention rule", "name", rule.GetName(), "prefix", rule.GetIsPrefix(),
-			"max_age", rule.MaxAge(), "max_bytes", rule.GetMaxBytes())
+			"max_age", rule.MaxAge(), "max_bytes", rule.GetMaxBytes(), "strict", rule.GetStrict(), "wait_for", rule.GetWaitFor())
 	}
 }
 

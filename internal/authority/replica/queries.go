@@ -155,7 +155,11 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		if req.GetRefuseDurably() {
 			return &pb.Response{}, a.barredDurably()
 		}
-		return a.status(a.ctx, body.MemberStatus), a.barred()
+		status := a.status(a.ctx, body.MemberStatus)
+		if !body.MemberStatus.GetDoorsOnly() {
+			a.addRetentionNotes(status.GetStatus())
+		}
+		return status, a.barred()
 	case *pb.Request_StatusOf:
 		return a.statusOf(body.StatusOf.GetId()), a.barred()
 	case *pb.Request_Incarnation:

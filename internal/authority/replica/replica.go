@@ -89,6 +89,8 @@ type Replica struct {
 
 	readers    *query.Readers
 	controller *controller.Controller
+	// retentionNotes are the leader's, for the status.
+	retentionNotes atomic.Pointer[[]query.Note]
 	// whole says that the server's own node has had every event from before this process started.
 	whole    atomic.Bool
 	lastLoss atomic.Pointer[lossAnswer]
@@ -181,6 +183,8 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.free.Load) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, query.NoteInboxesEvery, r.readers.NoteInboxes) })
+	r.tasks.Go(func() { r.readers.KeepDating(r.ctx) })
+	r.tasks.Go(r.keepRetentionNotes)
 	r.controller.Start()
 	r.tasks.Go(func() { r.readers.ServeFollowers(r.ctx) })
 	r.tasks.Go(r.eraseLogs)

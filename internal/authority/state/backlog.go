@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // Only the blocks' cursors say that a pool reads an inbox. So a pool counts as its reader once a block has handled an event.
@@ -33,6 +34,28 @@ func (ps *poolTable) Inboxes() (names []string) {
 		}
 	}
 	return names
+}
+
+// InboxOf returns the inbox that a stream is a partition of, or "".
+func (ps *poolTable) InboxOf(id wire.ShardID) (name string, partition int) {
+	if p, index := ps.poolOf(id); p != nil && p.inbox != nil {
+		return p.name, int(index)
+	}
+	return "", 0
+}
+
+// Readers returns the names of the consumer groups, and of the pools that have blocks and so may read an inbox. It leaves out retired ones.
+func (ps *poolTable) Readers() (groups, pools []string) {
+	for _, p := range ps.pools {
+		switch {
+		case p.state == pb.PoolState_POOL_STATE_RETIRED:
+		case p.group != nil:
+			groups = append(groups, p.name)
+		case p.inner != nil:
+			pools = append(pools, p.name)
+		}
+	}
+	return groups, pools
 }
 
 // Partition is one of an inbox's, which keeps the numbers from First up to, not including, Next.

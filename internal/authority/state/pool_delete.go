@@ -70,6 +70,8 @@ func (m *Machine) deleteGroup(key uint64, name string) error {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no consumer group %q", name)
 	} else if err := m.checkLending(key, p); err != nil {
 		return err
+	} else if slices.ContainsFunc(m.rules, func(r *pb.RetentionRule) bool { return slices.Contains(r.GetWaitFor(), name) }) {
+		return refused("a retention rule waits for %q: first set it again without that group, or remove it. `driftproof retention list` shows it", name)
 	}
 	return m.deletePool(p)
 }

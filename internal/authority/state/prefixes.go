@@ -35,7 +35,7 @@ func inherit(r *pb.RetentionRule) {
 func deletedByBoth(a, b *pb.RetentionRule) *pb.RetentionRule {
 	longer := func(x, y uint64) uint64 { return max(x, y) * uint64(one(x != 0 && y != 0)) }
 	both := &pb.RetentionRule{Name: a.GetName(), IsPrefix: true, MaxAgeMs: longer(a.GetMaxAgeMs(), b.GetMaxAgeMs()), MaxBytes: longer(a.GetMaxBytes(), b.GetMaxBytes())}
-	if isRemoval(both) {
+	if both.Strict, both.WaitFor = a.GetStrict() && b.GetStrict(), b.GetWaitFor(); isRemoval(both) { // only b can be new enough to name groups
 		return nil
 	}
 	return both

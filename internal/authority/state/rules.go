@@ -55,13 +55,17 @@ func isRemoval(r *pb.RetentionRule) bool { return r.GetMaxAgeMs() == 0 && r.GetM
 // keepsLess says whether a rule can delete an event that another would keep. A nil rule keeps everything.
 func keepsLess(r, other *pb.RetentionRule) bool {
 	below := func(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
-	return below(r.GetMaxAgeMs(), other.GetMaxAgeMs()) || below(r.GetMaxBytes(), other.GetMaxBytes())
+	return below(r.GetMaxAgeMs(), other.GetMaxAgeMs()) || below(r.GetMaxBytes(), other.GetMaxBytes()) || waitsLess(r, other)
 }
 
 // ruleCommand puts or removes a rule.
 func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
 	put := r.GetPutRetention()
 	rule := &pb.RetentionRule{Name: put.GetName(), IsPrefix: put.GetIsPrefix(), MaxAgeMs: put.GetMaxAgeMs(), MaxBytes: put.GetMaxBytes()}
+	if rule.MaxAgeMs > 0 {
+		rule.Strict = put.GetStrict()
+	}
+	rule.WaitFor = slices.Compact(slices.Sorted(slices.Values(put.GetWaitFor())))
 	kind := "rule/false"
 	if rule.IsPrefix {
 		if kind = "rule/true"; !m.has(wholePrefixes) {
@@ -91,6 +95,9 @@ func (m *Machine) checkRule(key uint64, r *pb.RetentionRule) error {
 // Before version 4, it could still keep more.
 func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate bool) error {
 	if err := m.checkRule(key, rule); err != nil {
+		return err
+	}
+	if err := m.checkWaiting(key, rule); err != nil {
 		return err
 	}
 	var old *pb.RetentionRule

@@ -73,6 +73,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		whole.skipped = nil
 	}
 	m.noteMove(ids[0], r, whole != nil)
+	m.outdateTrims()
 	return nil
 }
 

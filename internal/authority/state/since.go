@@ -59,6 +59,7 @@ const (
 	partsFollowPools applyRule = version.V6 // a seek or a skip takes turns with the deletion and the shrinking of its pool
 	lapsedTrims      applyRule = version.V6 // a trim, a skip of an event or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
 	refilingInSteps  applyRule = version.V7 // the pools learn in steps that a key is revoked, or that a cap has changed
+	waitingRules     applyRule = version.V7 // an age limit waits for an inbox's pools unless it is strict, and for the groups that it names
 
 	// Of inboxes.
 	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent

@@ -69,6 +69,10 @@ var addedIn = map[protoreflect.FullName]uint8{
 	// It is never logged, and an earlier release refuses it. Accepting a loss must not force an operator to finish an upgrade.
 	"driftproof.v1.ChangeSetsRequest.gone_nodes": 5,
 
+	"driftproof.v1.RetentionRule.strict":          7,
+	"driftproof.v1.RetentionRule.wait_for":        7,
+	"driftproof.v1.DescribeRequest.unread_before": 7,
+
 	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
 	"driftproof.internal.TrimMany.listed_loss":     6,
 	"driftproof.v1.TrimRequest.mark":               6,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -132,7 +133,7 @@ func TestRetentionRules(t *testing.T) {
 	admin := cluster.Client().Admin()
 	rule := driftproof.Retention{Name: "logs/", IsPrefix: true, MaxAge: time.Hour, MaxBytes: 1 << 30}
 	check(t, admin.PutRetention(ctx, rule))
-	if rules := must(admin.Retention(ctx))(t); !slices.Equal(rules, []driftproof.Retention{rule}) {
+	if rules := must(admin.Retention(ctx))(t); !reflect.DeepEqual(rules, []driftproof.Retention{rule}) {
 		t.Fatalf("got %+v", rules)
 	}
 	check(t, admin.PutRetention(ctx, driftproof.Retention{Name: "logs/", IsPrefix: true}))

@@ -45,13 +45,23 @@ func TestABlockThatIsBehindItsInboxShowsAndIsSpared(t *testing.T) {
 		t.Errorf("a key that does not reach the inbox is told: %s", out)
 	}
 
-	for _, harm := range []string{"pool grow scans --shards 4", "retention set in/ --prefix --max-age 1s", "retention set in/0 --max-age 1s"} {
+	for _, harm := range []string{"pool grow scans --shards 4", "retention set in/ --prefix --max-age 1s --strict", "retention set in/0 --max-age 1s --strict", "trim in/0 --before 12"} {
 		if out, err := c.command(strings.Fields(harm)...).CombinedOutput(); err == nil || !strings.Contains(string(out), "--force") {
 			t.Errorf("%s gave %v: %s", harm, err, out)
 		}
 	}
 	succeeds(t, c.command("retention", "set", "other/", "--prefix", "--max-age", "1s"))
-	succeeds(t, c.command("retention", "set", "in/", "--prefix", "--max-age", "1h"))
+	succeeds(t, c.command("retention", "set", "in/", "--prefix", "--max-age", "1h", "--strict"))
+	succeeds(t, c.command("trim", "in/0", "--before", "11"))
+	succeeds(t, c.command("retention", "set", "in/", "--prefix", "--max-age", "1s"))
+	eventually(t, func() error {
+		return contains(succeeds(t, c.command("status")), `Retention waits for the pool "scans"`)
+	})
+	if out := succeeds(t, command(append(c.env(), "DRIFTPROOF_KEY="+c.newKey(driftproof.RoleRead, "other/")), "status")); strings.Contains(out, "scans") {
+		t.Errorf("a key that does not reach the pool is told: %s", out)
+	}
+	fails(t, c.command("retention", "set", "in/", "--prefix", "--max-age", "1s", "--strict"), "--force")
+	succeeds(t, c.command("retention", "remove", "in/", "--prefix"))
 
 	_, err = admin.Trim(deadline(t), "in/0", 16)
 	check(t, err)

@@ -7,7 +7,7 @@
  * @typedef {{id: number, state: string, slots: number, nodes: {node: {id: string, peerAddr: string}, role: string,
  *   sealedBytes: string, diskFreeBytes: string, problem: string}[]}} StorageSet
  * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
- *   slow: string[], gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
+ *   slow: string[], retention?: string[], gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
  *   hotShardsHidden: boolean, oddClocksHidden: boolean,
  *   waitBoundsMs: number[], waitCounts: string[], pools: Pool[]}} Activity
@@ -83,7 +83,7 @@ function showHealth(health, reasons) {
 
 /** @param {Status} status */
 function showStatus(status) {
-  showHealth(status.health, [...status.reasons, ...status.slow.map((node) => `${node} is much slower than its peers`)]);
+  showHealth(status.health, [...status.reasons, ...status.slow.map((node) => `${node} is much slower than its peers`), ...status.retention ?? []]);
   show("cluster", `cluster ${status.cluster}, term ${status.term}`);
   show("gateways", `and ${status.gateways.length || "no"} gateway${status.gateways.length === 1 ? "" : "s"}`);
   fill("members", status.members.map((m) => m.role === "unreachable"

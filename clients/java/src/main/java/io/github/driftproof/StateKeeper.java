@@ -29,6 +29,9 @@ final class StateKeeper {
 
   private String suffix;
 
+  /** Until there is a snapshot, one is due at once. It tells retention to keep the later events. */
+  private boolean exists;
+
   /** The last event that the latest snapshot includes. */
   private long saved;
 
@@ -108,6 +111,7 @@ final class StateKeeper {
         info = now;
         continue;
       }
+      exists = true;
       saved = handled;
       size = data.size();
       state.restore(data.toByteArray());
@@ -130,7 +134,7 @@ final class StateKeeper {
   /** Is called between two events, with the last that was handled. */
   void saveIfDue(long last) throws InterruptedException {
     long now = System.nanoTime();
-    if (last == saved) {
+    if (exists && last == saved) {
       due = now + SNAPSHOT_AGE.toNanos();
     }
     boolean few = last - saved < Math.max(SNAPSHOT_EVENTS, size / BYTES_PER_EVENT);
@@ -166,6 +170,7 @@ final class StateKeeper {
           part == parts - 1 ? whole : store.cursor());
     }
     store.flush();
+    exists = true;
     saved = last;
     size = data.length;
     due = System.nanoTime() + SNAPSHOT_AGE.toNanos();

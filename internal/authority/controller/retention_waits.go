@@ -1,0 +1,210 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// An age limit waits for readers in two ways. A group's position has a time, so its rule's sweep goes by a clock that is held back.
+// A block's cursor has a number, so the trims of an inbox are kept until the cursors have reached them. Every trim names the rules'
+// version from before the readers were looked at, which a seek changes. See journal/retention-waits.md.
+
+func (c *Controller) viewer(s *RaftView) query.Viewer {
+	return func(f func(*state.Machine) error) (uint64, error) { return c.server.ViewAs(s, f) }
+}
+
+// latestFor returns the latest time by which a sweep may go that must not pass a group. Events with the very time that it has reached may be unread.
+func (t *retention) latestFor(rule *pb.RetentionRule, group string) (time.Duration, error) {
+	reached, err := query.GroupReached(t.viewer(t.leading), group)
+	return reached + t.ageOf(rule) - time.Millisecond, err
+}
+
+// waitForGroups makes this the sweep of a rule, which may be nil.
+func (s *sweep) waitForGroups(rule *pb.RetentionRule) error {
+	s.waiting = rule
+	for _, group := range rule.GetWaitFor() {
+		latest, err := s.latestFor(rule, group)
+		if s.Now = min(s.Now, latest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkGroupsAhead fails if a group has gone back since the sweep began.
+func (s *sweep) checkGroupsAhead() error {
+	for _, group := range s.waiting.GetWaitFor() {
+		if latest, err := s.latestFor(s.waiting, group); err != nil {
+			return err
+		} else if latest < s.Now {
+			return errors.New("a group has gone back during a sweep")
+		}
+	}
+	return nil
+}
+
+// overdue has the trims of inboxes that are due by age. Each new leader's first sweep finds them again, and so does that of new rules.
+type overdue struct {
+	mu    sync.Mutex
+	trims map[wire.ShardID]overdueTrim
+	// awaited are the readers that the last try left trims for. One with no kind stands for the inbox of its name, which has none.
+	awaited []query.Reader
+}
+
+type overdueTrim struct {
+	before wire.Seq
+	// found is what the sweep went by. The trim holds until a recovery, or a change of the stream's age limit.
+	// If the rule waits for groups, any change of the rules' version may be a seek, and ends it too.
+	found *retention
+}
+
+func (t overdueTrim) holds(m *state.Machine, id wire.ShardID) bool {
+	if first, _ := m.Bounds(id); first >= t.before || t.found.floor != m.RecoveryFloor() {
+		return false
+	}
+	then, now := m.RetentionAmong(t.found.rules, id), m.Retention(id)
+	return m.WaitsForPools(now) && then.GetMaxAgeMs() == now.GetMaxAgeMs() && (len(now.GetWaitFor()) == 0 || t.found.version == m.RulesVersion())
+}
+
+// take moves here those of a sweep's trims that must wait for an inbox's readers.
+func (o *overdue) take(m *state.Machine, found *retention, due *pb.TrimMany) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ids, before := due.ShardIds, due.Before
+	due.ShardIds, due.Before = nil, nil
+	for i, id := range ids {
+		id := wire.ShardID(id)
+		if inbox, _ := m.InboxOf(id); inbox == "" || !m.WaitsForPools(m.Retention(id)) {
+			due.ShardIds, due.Before = append(due.ShardIds, uint32(id)), append(due.Before, before[i])
+		} else if old := o.trims[id]; !old.holds(m, id) || old.before <= wire.Seq(before[i]) {
+			o.trims[id] = overdueTrim{wire.Seq(before[i]), found}
+		}
+	}
+}
+
+// partitionTrim is an overdue trim, as far as the readers allow that have been looked at.
+type partitionTrim struct {
+	id            wire.ShardID
+	partition     int
+	first, before wire.Seq
+}
+
+// byInbox forgets the trims that no longer hold, and returns the others.
+func (o *overdue) byInbox(m *state.Machine) map[string][]partitionTrim {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maps.DeleteFunc(o.trims, func(id wire.ShardID, t overdueTrim) bool { return int(id) >= m.Shards() || !t.holds(m, id) })
+	all := map[string][]partitionTrim{}
+	for _, id := range slices.Sorted(maps.Keys(o.trims)) {
+		inbox, partition := m.InboxOf(id)
+		first, _ := m.Bounds(id)
+		all[inbox] = append(all[inbox], partitionTrim{id, partition, first, o.trims[id].before})
+	}
+	return all
+}
+
+// keepTrimmingOverdue works for at most a fiftieth of the time, since a try may look at every shard.
+func (c *Controller) keepTrimmingOverdue() {
+	for rest := UpkeepPause; clock.Sleep(c.ctx, c.cfg.Clock, rest) == nil; {
+		worked := c.trimOverdue()
+		rest = min(max(50*worked, UpkeepPause), time.Minute)
+	}
+}
+
+// trimOverdue commits them as far as the readers have come. If that fails, the next call tries again.
+func (c *Controller) trimOverdue() (worked time.Duration) {
+	s, began := c.server.Raft(), c.cfg.Clock.Now()
+	var due map[string][]partitionTrim
+	var version uint64
+	_, _ = c.server.ViewAs(s, func(m *state.Machine) error {
+		if s.Leading {
+			due, version = c.overdue.byInbox(m), m.RulesVersion()
+		}
+		return nil
+	})
+	var awaited []query.Reader
+	var allowed []partitionTrim
+	for _, inbox := range slices.Sorted(maps.Keys(due)) {
+		if trims, readers, err := allowedOf(c.viewer(s), inbox, due[inbox]); err == nil {
+			allowed, awaited = append(allowed, trims...), append(awaited, readers...)
+		}
+	}
+	worked = c.cfg.Clock.Now().Sub(began)
+	c.overdue.mu.Lock()
+	c.overdue.awaited = awaited
+	c.overdue.mu.Unlock()
+	for batch := range slices.Chunk(allowed, trimBatch) {
+		trims := &pb.TrimMany{RulesVersion: &version}
+		for _, t := range batch {
+			trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(t.id)), append(trims.Before, uint64(t.before))
+		}
+		_ = c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
+	}
+	return worked
+}
+
+// allowedOf cuts an inbox's trims down to what no reader needs. If no pool is known to read it, one may be yet to start.
+func allowedOf(view query.Viewer, inbox string, trims []partitionTrim) (allowed []partitionTrim, awaited []query.Reader, _ error) {
+	cut := func(needs []query.Need) {
+		for _, need := range needs {
+			for i, t := range trims {
+				if trims[i].before = min(t.before, need.From[t.partition]); trims[i].before < t.before && !slices.Contains(awaited, need.Reader) {
+					awaited = append(awaited, need.Reader)
+				}
+			}
+		}
+		trims = slices.DeleteFunc(trims, func(t partitionTrim) bool { return t.before <= t.first })
+	}
+	needs, err := query.PoolsNeeds(view, inbox)
+	if len(needs) == 0 || err != nil {
+		return nil, []query.Reader{{Name: inbox}}, err
+	}
+	if cut(needs); len(trims) > 0 {
+		needs, err = query.StatesNeeds(view, inbox)
+		cut(needs)
+	}
+	return trims, awaited, err
+}
+
+// Awaited describes the readers that hold an age limit back, if this server leads.
+func (c *Controller) Awaited() (notes []query.Note) {
+	s := c.server.Raft()
+	t := retention{Controller: c, leading: s}
+	var now time.Duration
+	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
+		t.rules, _ = m.Rules()
+		t.driftPPM, now = m.DriftPPM(), m.ServiceTime()
+		return nil
+	}); err != nil || !s.Leading {
+		return nil
+	}
+	c.overdue.mu.Lock()
+	readers := slices.Clone(c.overdue.awaited)
+	c.overdue.mu.Unlock()
+	for _, rule := range t.rules {
+		for _, name := range rule.GetWaitFor() {
+			group := query.Reader{Kind: query.AGroup, Name: name}
+			if latest, err := t.latestFor(rule, name); err == nil && latest < now && !slices.Contains(readers, group) {
+				readers = append(readers, group)
+			}
+		}
+	}
+	for _, r := range readers {
+		text := fmt.Sprintf("Retention waits for %v, which is further behind than the age limit", r)
+		if r.Kind == "" {
+			text = fmt.Sprintf("Retention waits for a pool to read the inbox %q. If none will, set its rule again with --strict", r.Name)
+		}
+		notes = append(notes, query.Note{Name: r.Name, Text: text})
+	}
+	return notes
+}

@@ -1,0 +1,75 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+func TestRulesOfAnEarlierVersionStayStrict(t *testing.T) {
+	for name, raise := range map[string]func(*rig){
+		"upgrade": func(r *rig) { r.m.setVersion(&pb.ClusterVersion{Version: version.V7}) },
+		"restore": func(r *rig) { r.m.BeginAt(version.V7) },
+	} {
+		r := newRig(t)
+		r.m.BeginAt(version.V6)
+		r.must(&pb.RetentionRule{Name: "a", IsPrefix: true, MaxAgeMs: 1000})
+		before, _ := r.m.Rules()
+		if r.m.WaitsForPools(before[0]) {
+			t.Errorf("%s: a rule waits at version 6", name)
+		}
+		raise(r)
+		r.must(&pb.RetentionRule{Name: "b", IsPrefix: true, MaxAgeMs: 1000})
+		r.m = reload(t, snapshotOf(r.m))
+		if rules, _ := r.m.Rules(); r.m.WaitsForPools(rules[0]) || !r.m.WaitsForPools(rules[1]) || before[0].GetStrict() {
+			t.Errorf("%s: the rules are %v, and an earlier copy has become %v", name, rules, before)
+		}
+	}
+}
+
+func TestARuleWaitsOnlyForAGroupThatExistsAndReadsItsStreams(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V7)
+	r.must(&pb.PoolSpec{Name: "g", Shards: 2, Group: &pb.GroupSpec{Prefix: "scans/"}})
+	r.must(&pb.PoolSpec{Name: "scans", Shards: 2})
+	rule := func(name string, age uint64, groups ...string) *pb.Request {
+		return request(&pb.RetentionRule{Name: name, IsPrefix: true, MaxAgeMs: age, MaxBytes: 1, WaitFor: groups})
+	}
+	deletion := func() *pb.Request { return request(&pb.DeletePoolRequest{Name: "g", Group: true}) }
+	for i, step := range []struct {
+		command *pb.Request
+		want    pb.Code
+	}{
+		{rule("scans", 1, "typo"), pb.Code_CODE_NOT_FOUND},
+		{rule("scans", 1, "scans"), pb.Code_CODE_NOT_FOUND},
+		{rule("other", 1, "g"), pb.Code_CODE_INVALID},
+		{rule("scans", 0, "g"), pb.Code_CODE_INVALID},
+		{rule("", 1), 0},
+		{rule("scans*", 1, "g", "g"), 0},
+		{rule("scans", 1, "g"), pb.Code_CODE_REFUSED}, // "scans-hr/1" would fall under the rule that does not wait
+		{deletion(), pb.Code_CODE_REFUSED},
+		{rule("scans*", 1), 0},
+		{deletion(), 0},
+	} {
+		step.command.Stamp = r.must(&pb.StampRequest{}).GetStamp().GetStamp()
+		if failure := r.do(step.command)[0].GetError(); failure.GetCode() != step.want {
+			t.Errorf("step %d, %v, gave %v", i, step.command, failure)
+		}
+	}
+}
+
+func TestASeekOutdatesTheTrimsOnTheirWayIfARuleWaits(t *testing.T) {
+	for _, rule := range []*pb.RetentionRule{{Strict: true}, {}, {Strict: true, WaitFor: []string{"g"}}} {
+		r := newRig(t)
+		r.m.BeginAt(version.V7)
+		r.must(&pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: "scans/"}})
+		rule.Name, rule.MaxAgeMs = "scans/1", 1
+		r.must(rule)
+		trims := &pb.TrimMany{RulesVersion: new(r.m.RulesVersion())}
+		r.must(&pb.SeekRequest{Name: "g", To: &pb.SeekRequest_Start{Start: &pb.Done{}}})
+		if failure := r.do(request(trims))[0].GetError(); (failure.GetCode() == pb.Code_CODE_SUPERSEDED) != (!rule.Strict || rule.WaitFor != nil) {
+			t.Errorf("under %v, trims from before a seek gave %v", rule, failure)
+		}
+	}
+}
