@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/net/security"
@@ -42,9 +43,10 @@ type nodeFlags struct {
 	TLSKey  string `name:"tls-key" file:"" env:"DRIFTPROOF_TLS_KEY" placeholder:"FILE" help:"The certificate's private key."`
 	TLSCA   string `name:"tls-ca" file:"" env:"DRIFTPROOF_TLS_CA" placeholder:"FILE" help:"The CAs that sign the nodes' certificates."`
 	// Insecure is off for the reason that server.Node gives.
-	Insecure  bool       `env:"DRIFTPROOF_INSECURE" help:"Listen beyond loopback without TLS and keys. Whoever can connect can then do anything."`
-	LogLevel  slog.Level `env:"DRIFTPROOF_LOG_LEVEL" default:"info" help:"One of debug, info, warn and error."`
-	LogFormat string     `env:"DRIFTPROOF_LOG_FORMAT" default:"text" enum:"text,json" help:"One of text and json."`
+	Insecure   bool          `env:"DRIFTPROOF_INSECURE" help:"Listen beyond loopback without TLS and keys. Whoever can connect can then do anything."`
+	SlowAppend time.Duration `env:"DRIFTPROOF_SLOW_APPEND" default:"100ms" help:"A door logs the slowest append of each second, if that took this long."`
+	LogLevel   slog.Level    `env:"DRIFTPROOF_LOG_LEVEL" default:"info" help:"One of debug, info, warn and error."`
+	LogFormat  string        `env:"DRIFTPROOF_LOG_FORMAT" default:"text" enum:"text,json" help:"One of text and json."`
 }
 
 // node prepares the server or storage node with this id, or with 0 a gateway.
@@ -53,7 +55,7 @@ func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer func() { go reloadOn(a.ctx, hangups, n) }()
-	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Zone: string(a.connection.Zone), Clock: a.clock, Logger: f.openLog(a)}
+	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, SlowAppend: f.SlowAppend, Zone: string(a.connection.Zone), Clock: a.clock, Logger: f.openLog(a)}
 	n.DroppedLines = a.log.Dropped
 	if n.Members, err = membership(f.Member); err != nil {
 		return n, err

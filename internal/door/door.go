@@ -58,9 +58,11 @@ type Config struct {
 	NeedsKeys bool
 	// OnlyHTTP is set in a storage node, whose door only checks the keys of those who ask for its metrics.
 	OnlyHTTP bool
-	Clock    clock.Clock
-	Faults   *fault.Injector
-	Logger   *slog.Logger
+	// SlowAppend is as in bundler.Config.
+	SlowAppend time.Duration
+	Clock      clock.Clock
+	Faults     *fault.Injector
+	Logger     *slog.Logger
 }
 
 // Voter is what a door needs of the server whose process it shares.
@@ -133,7 +135,7 @@ func Start(cfg Config) *Door {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg.Clock, runtime.GOMAXPROCS(0))
 	}
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
-	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, InServer: cfg.Server != 0})
+	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, SlowAppend: cfg.SlowAppend, InServer: cfg.Server != 0})
 	d.intakes.New = func() any { return d.bundler.NewIntake(connOutlet{}) }
 	d.publishIntakes.New = func() any { return d.bundler.NewIntake(publishOutlet{}) }
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
@@ -228,6 +230,7 @@ func (d *Door) onSecond(now int64) {
 		d.expirePaths(now)
 	}
 	d.bundler.Trim(d.upstream.Barred)
+	d.bundler.LogSlowest(d.cfg.Logger)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.conns {

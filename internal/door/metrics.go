@@ -37,3 +37,14 @@ func (d *Door) connections() int {
 	defer d.mu.Unlock()
 	return len(d.conns)
 }
+
+// These say where a slow append came from.
+
+func (c *conn) String() string      { return c.raw.RemoteAddr().String() }
+func (p *publisher) String() string { return p.conn.String() }
+
+func (p *path) String() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.peer.Addr.String()
+}

@@ -33,6 +33,6 @@ func (h *Durations) Counts() []uint64 {
 }
 
 // Durations reports h.
-func (s Sink) Durations(name, help string, h *Durations) {
-	s.Histogram(name, help, DurationBounds[:], h.Counts(), float64(h.micros.Load())/1e6)
+func (s Sink) Durations(name, help string, h *Durations, labels ...string) {
+	s.Histogram(name, help, DurationBounds[:], h.Counts(), float64(h.micros.Load())/1e6, labels...)
 }

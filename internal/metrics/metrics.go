@@ -47,12 +47,12 @@ func (s Sink) Counter(name, help string, v uint64, labels ...string) {
 }
 
 // Histogram reports counts[i] values up to bounds[i] and above the bound before. One more count is of the values above all bounds.
-func (s Sink) Histogram(name, help string, bounds []float64, counts []uint64, sum float64) {
+func (s Sink) Histogram(name, help string, bounds []float64, counts []uint64, sum float64, labels ...string) {
 	buckets, total := map[float64]uint64{}, uint64(0)
 	for i, n := range counts {
 		if total += n; i < len(bounds) {
 			buckets[bounds[i]] = total
 		}
 	}
-	s <- prometheus.MustNewConstHistogram(describe(name, help, nil), total, sum, buckets)
+	s <- prometheus.MustNewConstHistogram(describe(name, help, labels), total, sum, buckets)
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -39,6 +40,8 @@ type Node struct {
 	// Insecure lets a node listen beyond loopback with no TLS or keys, which saves the cost of TLS. It is off because whoever
 	// can connect can then do anything. Turn it on only in a network that is protected in another way. See journal/node-connections.md.
 	Insecure bool
+	// SlowAppend is the wait from which a door logs the slowest append of each second, or 0 for the default.
+	SlowAppend time.Duration
 	// Zone is where the node is, as zone.Parse returns it.
 	Zone string
 
@@ -179,7 +182,7 @@ func (n *Node) doorConfig(network *transport.Network, clients net.Listener) door
 		config = n.TLS.DoorTLS()
 		config.NextProtos = []string{door.FramesProtocol, "h2", "http/1.1"}
 	}
-	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network,
+	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network, SlowAppend: n.SlowAppend,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		TLS:       config, Credentials: n.TLS, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger}
 }

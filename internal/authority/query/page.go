@@ -208,6 +208,7 @@ func (a Call) sendPage(id uint64, n protowire.Number, fill func(context.Context,
 		ready, err := fill(ctx, p)
 		err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
 		if sent = ready && err == nil; sent {
+			a.usages.count(a.key, p.size())
 			a.reading.Charge(time.Duration((len(p.body)+len(p.packed))>>10) * sendingKiB)
 			a.door.Send(wire.TypeReply, func(b []byte) []byte {
 				b = a.push.stamp(wire.AppendID(b, id), max(p.size(), len(p.packed)), p.more)

@@ -143,6 +143,7 @@ func (p *pusher) send(f *follower, page []byte, next wire.Seq) bool {
 	if p.taken[conn] += len(page); p.taken[conn] > passBytes || len(page) > f.pageBytes || f.push.room.Load() <= 0 || f.door.Queued() >= doorBacklog {
 		return false
 	}
+	p.usages.count(f.key, len(page))
 	f.door.Stage(wire.TypeReply, func(b []byte) []byte {
 		b = f.push.stamp(wire.AppendID(b, f.id), len(page), true)
 		return appendBytes(b, responseRead, page)

@@ -71,6 +71,7 @@ type Readers struct {
 	early   earlyPages
 	pushed  pushedStreams
 	inboxes inboxNotes
+	usages  usages
 }
 
 // New returns the readers of a server. Run ServeFollowers too.

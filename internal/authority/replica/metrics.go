@@ -97,6 +97,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		reportClocks(m, r.clockRates())
 		r.reportPools(m)
 		r.reportKeys(m)
+		r.reportReads(m)
 	}
 }
 

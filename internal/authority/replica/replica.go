@@ -185,6 +185,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, query.NoteInboxesEvery, r.readers.NoteInboxes) })
 	r.tasks.Go(func() { r.readers.KeepDating(r.ctx) })
 	r.tasks.Go(r.keepRetentionNotes)
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, time.Minute, func() { r.readersKeys() }) }) // for a server that nobody scrapes
 	r.controller.Start()
 	r.tasks.Go(func() { r.readers.ServeFollowers(r.ctx) })
 	r.tasks.Go(r.eraseLogs)

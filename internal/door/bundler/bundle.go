@@ -23,6 +23,8 @@ type bundle struct {
 	stored []byte // for the set's nodes
 	heads  wire.Heads
 	entry  []byte // for the leader
+	// sent is when it left the door, and submitted when it went on to the leader.
+	sent, submitted clock.Instant
 }
 
 // Answered implements upstream.Bundle.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/door/upstream"
-	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pace"
@@ -25,6 +25,8 @@ type Config struct {
 	Upstream *upstream.Upstream
 	Net      *transport.Network
 	Clock    clock.Clock
+	// SlowAppend is the wait from which LogSlowest names an append. The default is DefaultSlowAppend.
+	SlowAppend time.Duration
 	// InServer says that the door belongs to a server, which could lead.
 	InServer bool
 	// Go, unless it is nil, takes the place of a new goroutine for each bundle, so that a simulation can run them in turn.
@@ -46,8 +48,7 @@ type Bundler struct {
 	layout atomic.Pointer[layout]
 	meters meters
 
-	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
-	waits      metrics.Durations
+	waits      waits
 	busy, full atomic.Uint64 // appends pushed back
 
 	mu sync.Mutex // orders the changes of layout

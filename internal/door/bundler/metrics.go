@@ -3,7 +3,7 @@ package bundler
 import "github.com/driftproof/driftproof/internal/metrics"
 
 // Waits returns how many appends were answered within each of metrics.DurationBounds, and then beyond the last.
-func (s *Bundler) Waits() []uint64 { return s.waits.Counts() }
+func (s *Bundler) Waits() []uint64 { return s.waits.whole.Counts() }
 
 // Unanswered returns the bytes of appends that wait for the leader's answer.
 func (s *Bundler) Unanswered() (bytes int) {
@@ -22,6 +22,9 @@ func (s *Bundler) Collect(m metrics.Sink) {
 	const pushed = "Appends turned back, to be sent again."
 	m.Counter("door_pushed_back_total", pushed, s.busy.Load(), "reason", "busy")
 	m.Counter("door_pushed_back_total", pushed, s.full.Load(), "reason", "disk_full")
-	m.Durations("door_append_wait_seconds", "From an append's arrival at the door to its answer.", &s.waits)
+	m.Durations("door_append_wait_seconds", "From an append's arrival at the door to its answer.", &s.waits.whole)
+	for i, name := range stageNames {
+		m.Durations("door_append_stage_seconds", "The parts of that wait: queue in the door, store on a set's nodes, and commit at the leader.", &s.waits.stages[i], "stage", name)
+	}
 	s.meters.collect(m)
 }

@@ -185,7 +185,7 @@ func (q *queue) answer(b *bundle, statuses []byte) {
 	q.mu.Unlock()
 
 	q.noteMoving()
-	q.bundler.waits.Observe(now.Sub(b.opened), len(statuses))
+	q.bundler.noteWait(b, now)
 	b.replies.deliver(credit, now, q.bundler.isCrowded(), q.clock)
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -41,6 +41,8 @@ func (s *storing) pack(b *bundle) {
 func (s *storing) send(b *bundle) bool {
 	s.pipelineMu.Lock()
 	defer s.pipelineMu.Unlock()
+	b.sent = s.bundler.cfg.Clock.Now()
+	b.submitted = b.sent
 	switch {
 	case b.clearFor != s.bundler.layout.Load().erasure:
 		return false
@@ -82,6 +84,7 @@ func (s *storing) Store(node uint64, name wire.BundleName, b *bundle) {
 
 // Submit implements sets.Outlet.
 func (s *storing) Submit(name wire.BundleName, receipts []wire.Receipt, b *bundle) {
+	b.submitted = s.bundler.cfg.Clock.Now()
 	b.heads.Name, b.heads.Receipts = name, receipts
 	b.entry = b.heads.AppendEntry(b.entry[:0], b.number)
 	s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
