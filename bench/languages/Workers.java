@@ -91,7 +91,11 @@ public final class Workers {
     var failure = new CompletableFuture<Void>();
     Executor threads = job -> new Thread(job).start();
     for (int i = 0; i < rates.size(); i++) {
-      Lease lease = Client.connect().acquire(ProcessHandle.current().pid() + "-" + i);
+      Lease lease =
+          Client.builder()
+              .datagrams(!Boolean.getBoolean("tcp"))
+              .connect()
+              .acquire(ProcessHandle.current().pid() + "-" + i);
       double rate = Double.parseDouble(rates.get(i));
       CompletableFuture.runAsync(() -> work(lease, rate, line, failure), threads)
           .whenComplete((none, why) -> failure.completeExceptionally(why));

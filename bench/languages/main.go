@@ -4,12 +4,12 @@
 // of each event, and all streams are read back. It needs Linux.
 //
 //	. .ci/java.sh && . .ci/python.sh && . .ci/typescript.sh
-//	go run ./bench/languages                          # go go-tcp java python typescript
+//	go run ./bench/languages                          # go go-tcp java java-tcp python typescript
 //	go run ./bench/languages -faults java             # also the longest wait while one gateway after another fails
 //	go run ./bench/languages -catch-up 500000 go java # how fast a new process reads a stream, and a feed
 //	go run ./bench/languages -flood 200 java          # one worker, in any language but Go, appends as fast as it can
 //
-// go-tcp is the Go client where UDP is blocked.
+// go-tcp and java-tcp are those clients where UDP is blocked.
 package main
 
 import (
@@ -49,6 +49,7 @@ var commands = map[string][]string{
 	"go":         {os.Args[0], goWorkerArg, "udp"},
 	"go-tcp":     {os.Args[0], goWorkerArg, "tcp"},
 	"java":       {"java", "-cp", os.ExpandEnv("$JAVA_PROGRAMS/lib/*:$JAVA_PROGRAMS/test-classes"), "Workers"},
+	"java-tcp":   {"java", "-Dtcp=true", "-cp", os.ExpandEnv("$JAVA_PROGRAMS/lib/*:$JAVA_PROGRAMS/test-classes"), "Workers"},
 	"python":     {"python3", "bench/languages/workers.py"},
 	"typescript": {"node", "bench/languages/workers.mjs"},
 }
@@ -64,11 +65,11 @@ func main() {
 	flag.Parse()
 	languages := flag.Args()
 	if len(languages) == 0 {
-		languages = []string{"go", "go-tcp", "java", "python", "typescript"}
+		languages = []string{"go", "go-tcp", "java", "java-tcp", "python", "typescript"}
 	}
 	for _, language := range languages {
 		if commands[language] == nil {
-			log.Fatalf("%q is none of go, go-tcp, java, python and typescript", language)
+			log.Fatalf("%q is none of go, go-tcp, java, java-tcp, python and typescript", language)
 		}
 		if err := run(context.Background(), language); err != nil {
 			log.Fatalf("%s: %v", language, err)

@@ -197,22 +197,55 @@ func lateAnswersCreateNoWork(w *world) {
 	w.equal("copies sent", (d.sent.Load()-sent)/size, appends)
 }
 
-// Each door takes connections and drops them unanswered, as one does that is swamped with handshakes.
+// Each door takes connections and drops them unanswered, as one does that is swamped with handshakes. It does so after about
+// the time that a client waits for a handshake for frames, or well after that, or for those at once.
 func reconnectingIsPaced(w *world) {
-	d := w.driver(2 * longLease)
-	d.acquire("dock")
-	d.append("dock", "", "a").succeeds()
-	before := d.dials.Load()
-	d.hangUp.Store(int64(time.Second))
-	d.reset()
-	waiting := d.append("dock", "", "b")
-	time.Sleep(12 * time.Second)
-	// The gaps are at least 0.37, 0.75, 1.5, 3 and 6 s, and each of two connections may first be made again.
-	if dials := d.dials.Load() - before; dials > 8 {
-		w.Fatalf("the client dialled %d times in 12 s", dials)
+	hangUps := []time.Duration{time.Second, 3 * time.Second, time.Second}
+	if w.drivesGo() { // it has no other handshake to fall back on
+		hangUps = hangUps[:1]
 	}
-	d.hangUp.Store(0)
-	waiting.succeeds()
+	var drivers []*driver
+	for i := range hangUps {
+		d := w.driver(2 * longLease)
+		d.acquire(fmt.Sprint("dock-", i))
+		d.append(fmt.Sprint("dock-", i), "", "a").succeeds()
+		d.dropsFramesAtOnce.Store(i == 2)
+		drivers = append(drivers, d)
+	}
+	var before []int64
+	var waiting []call
+	for i, d := range drivers {
+		before = append(before, d.dials.Load())
+		d.hangUp.Store(int64(hangUps[i]))
+		d.reset()
+		waiting = append(waiting, d.append(fmt.Sprint("dock-", i), "", "b"))
+	}
+	time.Sleep(12 * time.Second)
+	for i, d := range drivers {
+		// The gaps are at least 0.37, 0.75, 1.5, 3 and 6 s, and each of two connections may first be made again.
+		if dials, most := d.dials.Load()-before[i], d.mostDialsOfADoor(700*time.Millisecond); dials > 8 || most > 2 && i == 2 {
+			w.Errorf("client %d dialled %d times in 12 s, and one door %d times at first", i, dials, most)
+		}
+		d.hangUp.Store(0)
+	}
+	for _, c := range waiting {
+		c.succeeds()
+	}
+}
+
+// mostDialsOfADoor counts the dropped dials within some time of the first, and logs all.
+func (d *driver) mostDialsOfADoor(within time.Duration) int {
+	d.network.mu.Lock()
+	defer d.network.mu.Unlock()
+	slices.SortFunc(d.dropped, func(a, b droppedDial) int { return a.at.Compare(b.at) })
+	dials := make([]int, len(d.addrs))
+	for _, dial := range d.dropped {
+		after := dial.at.Sub(d.dropped[0].at)
+		if d.world.Logf("a dial of door %d after %v; for frames: %t", dial.door, after.Round(time.Millisecond), dial.frames); after < within {
+			dials[dial.door]++
+		}
+	}
+	return slices.Max(dials)
 }
 
 func anotherClusterIsNeverUsed(w *world) {

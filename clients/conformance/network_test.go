@@ -3,6 +3,7 @@ package conformance
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -30,11 +31,14 @@ type network struct {
 	rate  atomic.Int64 // in bytes a second, for each way of each connection
 	mtu   atomic.Int64 // if not 0, a longer read is lost, and so is all that follows it on its connection
 	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
-	hangUp atomic.Int64
+	hangUp            atomic.Int64
+	dropsFramesAtOnce atomic.Bool // during hangUp
 	// While forgetting is set, a door silently forgets each connection on which the client sends. It resets that at any later byte.
 	forgetting atomic.Bool
 	// freezeAbove, if not 0, has the next longer read from the client lost, with all that follows it. The connection stays open.
 	freezeAbove atomic.Int64
+
+	lossPercent atomic.Int64 // of the datagrams that are relayed
 
 	// moved, unless it is nil, has what has taken the place of each door.
 	moved atomic.Pointer[[]string]
@@ -49,6 +53,13 @@ type network struct {
 	held     []direction // for each door
 	conns    map[net.Conn]bool
 	withheld map[direction]int // how many reads wait to be passed on
+	dropped  []droppedDial     // by hangUp
+}
+
+type droppedDial struct {
+	at     time.Time
+	door   int
+	frames bool
 }
 
 func newNetwork(t *testing.T, doors []string) *network {
@@ -127,7 +138,9 @@ func (n *network) relayDatagrams(doors []string) {
 				if from.String() != door.String() {
 					client, to = from, door
 				}
-				_, _ = relay.WriteTo(buffer[:size], to) // a datagram may be lost
+				if rand.Int64N(100) >= n.lossPercent.Load() {
+					_, _ = relay.WriteTo(buffer[:size], to) // a datagram may be lost
+				}
 			}
 		}()
 	}
@@ -136,7 +149,14 @@ func (n *network) relayDatagrams(doors []string) {
 func (n *network) join(i int, client net.Conn, addr string) {
 	n.dials.Add(1)
 	if after := n.hangUp.Load(); after > 0 {
+		at, first := time.Now(), make([]byte, 1)
 		time.AfterFunc(time.Duration(after), func() { _ = client.Close() })
+		if _, _ = client.Read(first); isFrame(first) && n.dropsFramesAtOnce.Load() {
+			_ = client.Close()
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.dropped = append(n.dropped, droppedDial{at, i, isFrame(first)})
 		return
 	}
 	if moved := n.moved.Load(); moved != nil {

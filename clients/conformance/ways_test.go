@@ -3,12 +3,15 @@ package conformance
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -107,6 +110,38 @@ func appendsGoAsFrames(w *world) {
 		}
 		w.equal("the events", len(w.events("dock")), appends)
 	})
+}
+
+func smallAppendsGoAsDatagramsWhileThosePass(w *world) {
+	if !w.drivesGo() && filepath.Base(w.program[0]) != "java" {
+		w.Skip("this client sends no datagrams")
+	}
+	d := w.driver(longLease / 3)
+	d.relayDatagrams(w.cluster.Servers())
+	d.acquire("dock")
+	var want []string
+	send := func(size int) {
+		want = append(want, fmt.Sprint(len(want), noise(size)))
+		d.do(command{Op: "send", Shard: "dock", Cursor: fmt.Sprint(len(want)), Events: want[len(want)-1:]})
+	}
+	flush := func() { w.equal("the next number", d.do(command{Op: "flush", Shard: "dock"}).Next, len(want)+1) }
+	for _, trouble := range []struct{ lossPercent, size int }{{0, 20_000}, {30, 500}, {100, 500}} {
+		d.lossPercent.Store(0)
+		w.await("appends go as datagrams", func() bool {
+			const size = 800
+			before := d.sent.Load()
+			send(size)
+			flush()
+			return d.sent.Load()-before < size
+		})
+		d.lossPercent.Store(int64(trouble.lossPercent))
+		for range 10 {
+			send(10)
+			send(trouble.size)
+		}
+		flush()
+	}
+	w.equal("the stream is whole", slices.Equal(w.text("dock"), want), true)
 }
 
 // A proxy would log the bytes of a request that it cannot parse, so with TLS it must get no frame, which begins with the key.

@@ -135,6 +135,7 @@ var rules = []struct {
 	{"ReconnectingIsPaced", driftprooftest.Options{}, reconnectingIsPaced},
 	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
 	{"AppendsGoAsFrames", driftprooftest.Options{Servers: 1, Secure: true}, appendsGoAsFrames},
+	{"SmallAppendsGoAsDatagramsWhileThosePass", single, smallAppendsGoAsDatagramsWhileThosePass},
 	{"AProxyForHTTP2IsEnough", driftprooftest.Options{Servers: 1, Secure: true}, aProxyForHTTP2IsEnough},
 	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
 	{"AKeyInAnotherSettingIsRefusedAndNotRepeated", driftprooftest.Options{Servers: 1, Secure: true}, aKeyInAnotherSettingIsRefusedAndNotRepeated},

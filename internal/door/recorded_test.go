@@ -55,6 +55,9 @@ func TestRecordedFramesAreThoseOfToday(t *testing.T) {
 	for _, a := range appendsToRecord() {
 		add("append", a.coded())
 	}
+	pass := &pb.Pass{Ticket: bytes.Repeat([]byte{1}, 32), Key: bytes.Repeat([]byte{2}, 32), Permit: bytes.Repeat([]byte{3}, 44), Spare: &pb.Pass{Key: []byte{4}}}
+	reply := wire.AppendMessage(wire.AppendID(nil, 9), &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{Version: 4}}, Pass: pass})
+	add("pass", recordedAnswer{fmt.Sprintf("pass %x %x %x reply 9 1004", pass.Ticket, pass.Key, pass.Permit), wire.AppendFrame(nil, wire.TypeReply, reply)})
 	for _, a := range answersToRecord() {
 		add("answer", a)
 	}

@@ -34,6 +34,11 @@ func (s *countingState) UnmarshalBinary(data []byte) (err error) {
 }
 
 func TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox(t *testing.T) {
+	loseASnapshot(t).countUpTo(70)
+}
+
+// loseASnapshot returns a cluster in which the latest snapshot of the block scans/0 is in a gap.
+func loseASnapshot(t *testing.T) *historyCluster {
 	c := startHistoryCluster(t, nil)
 	c.options.FanIn = 1000
 	c.restartHolders(func() {})
@@ -43,31 +48,32 @@ func TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox(t *testing.T) {
 	p, err := c.client.NewProducer(c.ctx, "in", driftproof.ProducerOptions{})
 	c.check(err)
 	c.check(p.Publish(c.ctx, make([]driftproof.Message, 100)...))
-	readUpTo := func(stopAt driftproof.Seq) {
-		t.Helper()
-		b, err := c.client.AcquireBlock(c.ctx, "scans", 0)
-		c.check(err)
-		state, ended := &countingState{stopAt: stopAt}, make(chan error, 1)
-		go func() { ended <- b.ReadInboxWithState("in", "state", state) }()
-		patient, cancel := context.WithTimeout(c.ctx, 20*time.Second)
-		defer cancel()
-		select {
-		case err = <-ended:
-		case <-patient.Done():
-			t.Fatal("the block neither goes on nor fails")
-		}
-		if !errors.Is(err, errStopped) || state.count != int(stopAt)-1 {
-			t.Fatalf("before event %d the state counts %d: %v", stopAt, state.count, err)
-		}
-		c.check(b.Release(c.ctx))
-		c.check(admin.Erase(c.ctx)) // which seals
-	}
-	readUpTo(40)
+	c.countUpTo(40)
 	c.check(c.write(1)) // so that only the second snapshot has a run to itself
-	readUpTo(50)
-	readUpTo(60)
+	c.countUpTo(50)
+	c.countUpTo(60)
 	c.check(c.write(1))
 	c.check(admin.Erase(c.ctx))
 	c.loseRuns("*-1e-*")
-	readUpTo(70)
+	return c
+}
+
+func (c *historyCluster) countUpTo(stopAt driftproof.Seq) {
+	c.t.Helper()
+	b, err := c.client.AcquireBlock(c.ctx, "scans", 0)
+	c.check(err)
+	state, ended := &countingState{stopAt: stopAt}, make(chan error, 1)
+	go func() { ended <- b.ReadInboxWithState("in", "state", state) }()
+	patient, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+	defer cancel()
+	select {
+	case err = <-ended:
+	case <-patient.Done():
+		c.t.Fatal("the block neither goes on nor fails")
+	}
+	if !errors.Is(err, errStopped) || state.count != int(stopAt)-1 {
+		c.t.Fatalf("before event %d the state counts %d: %v", stopAt, state.count, err)
+	}
+	c.check(b.Release(c.ctx))
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
 }

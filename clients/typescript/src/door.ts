@@ -100,7 +100,8 @@ export class Door {
       const free = this.#appendCalls === 0 && this.#connections.get("appends");
       if (free) this.#connections.set("sessions", free).delete("appends");
     }
-    const spareGapMs = () => (connection === this.#connections.get("sessions") ? 0 : this.#spareGap());
+    const spareGapMs = () =>
+      connection === this.#connections.get("sessions") || this.#sharedUntil === Infinity ? 0 : this.#spareGap();
     const connection: Connection =
       this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup, spareGapMs);
     this.#connections.set(traffic, connection);

@@ -33,7 +33,7 @@ export type Renewal = MessageInitShape<typeof RenewRequestSchema> & { session: S
 export class FrameRoute implements Owner {
   /** Is undefined until the door has greeted the connection. */
   welcome: Welcome | undefined;
-  /** One has failed, and the door has not been probed since. */
+  /** One has failed or is late, and the door has not been probed since. */
   handshakeFailed = false;
   /** They are called when the connection is greeted. */
   readonly watchers = new Set<() => void>();
@@ -80,7 +80,9 @@ export class FrameRoute implements Owner {
   async connect(patienceMs: number): Promise<void> {
     this.dialIfDue();
     const ms = this.#dialledAt + patienceMs - performance.now();
-    if (this.#connection && !this.welcome && ms > 0) await within(ms, this.#changed.wait());
+    if (!this.#connection || this.welcome || ms <= 0) return;
+    await within(ms, this.#changed.wait());
+    this.handshakeFailed = !this.open;
   }
 
   /** Returns a stream if the route is open. */

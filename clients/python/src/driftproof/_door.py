@@ -145,7 +145,7 @@ class Door:
             self._shared = False
             if True in self._channels and not self._bulk_calls and (not self._racing or self._racing.done()):
                 self._channels[False] = self._channels.pop(True)
-        if bulk and self._spare_gap:
+        if bulk and self._spare_gap and self._shared_until < math.inf:  # no event waits for a standby
             self._check_open()
             if (not self._racing or self._racing.done()) and _connects(self._channels.get(True)):
                 self._racing = self._closing.start(self._race())
@@ -367,6 +367,7 @@ class Door:
             with contextlib.suppress(TimeoutError), self._expecting(self):  # one that is late may mean a failed door
                 async with asyncio.timeout(seconds):
                     await self.frames.changed.wait()
+            self.frames.handshake_failed = not self.frames.is_open
             await self._check_after_failed_handshake()
 
     async def _check_after_failed_handshake(self) -> None:

@@ -50,7 +50,7 @@ class FrameRoute:
         dial_from: float,
     ) -> None:
         self.welcome: Welcome | None = None  # until the door has greeted the connection
-        self.handshake_failed = False  # and the door has not been probed since
+        self.handshake_failed = False  # or is late, and the door has not been probed since
         self.changed = Signal()  # the connection was greeted, or has ended
         self.watchers: set[Callable[[], None]] = set()  # are called then too
         self.news = Signal()  # a session may have changes, or be told of them no longer

@@ -42,6 +42,7 @@ public final class ClientBuilder {
   private String cluster = "";
   private String zone = "";
   private boolean discover = true;
+  private boolean datagrams = true;
   private Duration lease = Duration.ofSeconds(10);
   private Duration connectTimeout = Duration.ofSeconds(30);
   private String worker = "";
@@ -119,6 +120,15 @@ public final class ClientBuilder {
   }
 
   /**
+   * With false, the client sends nothing over UDP. Small appends then cost a door more. The client
+   * finds out by itself whether UDP is blocked.
+   */
+  public ClientBuilder datagrams(boolean used) {
+    datagrams = used;
+    return this;
+  }
+
+  /**
    * Sets how long a session lasts without a renewal, from a second to an hour. The default is 10 s.
    */
   public ClientBuilder lease(Duration time) {
@@ -192,7 +202,7 @@ public final class ClientBuilder {
     var loop = new Loop();
     var identity = new Identity(loop::help);
     try {
-      var doors = new Doors(new Network(loop, access, trust, discover), seconds);
+      var doors = new Doors(new Network(loop, access, trust, discover, datagrams), seconds);
       double limit = TimeUnit.MILLISECONDS.convert(connectTimeout) / 1e3;
       Waits.resultOrCancel(
           loop.submit(

@@ -81,6 +81,7 @@ public final class Driver {
       client =
           Client.builder()
               .discover(env.containsKey("DRIVER_DISCOVER"))
+              .datagrams(!env.containsKey("DRIVER_NO_UDP"))
               .lease(Duration.ofMillis(Long.parseLong(env.get("DRIVER_LEASE_MS"))))
               .clock(() -> readClock(rate))
               .connect();

@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.core;
 
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleSupplier;
 
 /**
  * The pauses between the tries of something that keeps failing. They double, and are partly random.
@@ -8,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Pauses {
   private final double first;
   private final double longest;
+  private final DoubleSupplier chance;
   private double pause;
 
   /** Makes those for a call. */
@@ -16,6 +18,12 @@ public final class Pauses {
   }
 
   public Pauses(double first, double longest) {
+    this(first, longest, () -> between(0, 1));
+  }
+
+  /** Takes a source of random numbers between 0 and 1. */
+  public Pauses(double first, double longest, DoubleSupplier chance) {
+    this.chance = chance;
     this.first = first;
     this.longest = longest;
     pause = first;
@@ -26,7 +34,7 @@ public final class Pauses {
   }
 
   public double next() {
-    double drawn = between(pause / 2, pause);
+    double drawn = pause * (1 + chance.getAsDouble()) / 2;
     pause = Math.min(2 * pause, longest);
     return drawn;
   }

@@ -35,12 +35,19 @@ public final class FrameReader {
     /** Gives the answer to a renewal: a coded update, or else an error that is not null. */
     void replied(long id, byte[] update, Error error);
 
+    /** This comes with a reply, whenever the connection has not had the latest. */
+    void passed(Pass pass);
+
     /** Hints that a session's changes have reached a version, or with -1 that it has ended. */
     void noticed(long secret, long version);
   }
 
   /** The answer to one copy of a batch. */
-  public record Ack(int tag, int shard, long token, long seq, int status) {}
+  public record Ack(int tag, int shard, long token, long seq, int status) {
+    static Ack parse(ByteBuffer in) {
+      return new Ack(in.getInt(), in.getInt(), in.getLong(), in.getLong(), in.get() & 0xff);
+    }
+  }
 
   /** The answer to a probe. If it is {@code receiving}, the answer is still to come. */
   public record Probed(
@@ -52,6 +59,7 @@ public final class FrameReader {
   // These are the keys of the fields of a Response.
   private static final int RESPONSE_ERROR = 1 << 3 | 2;
   private static final int RESPONSE_UPDATE = 2 << 3 | 2;
+  private static final int RESPONSE_PASS = 70 << 3 | 2;
 
   private final Listener listener;
   private byte[] frame = new byte[USUAL_BYTES];
@@ -109,12 +117,10 @@ public final class FrameReader {
       case Frame.WELCOME -> listener.welcomed(Welcome.parse(body));
       case Frame.ERROR -> listener.refused(Error.parseFrom(body));
       case Frame.CREDIT -> listener.credited(Credit.parse(body));
-      case Frame.HELD -> listener.held(Integer.toUnsignedLong(body.getInt()) / 1e6);
+      case Frame.HELD -> listener.held(heldFor(body));
       case Frame.ACKS -> {
         while (body.hasRemaining()) {
-          listener.acked(
-              new Ack(
-                  body.getInt(), body.getInt(), body.getLong(), body.getLong(), body.get() & 0xff));
+          listener.acked(Ack.parse(body));
         }
       }
       case Frame.PROBED -> {
@@ -132,6 +138,10 @@ public final class FrameReader {
     }
   }
 
+  static double heldFor(ByteBuffer body) {
+    return Integer.toUnsignedLong(body.getInt()) / 1e6;
+  }
+
   /** A door may give the update in several pieces, which protobuf merges when they are joined. */
   private void reply(long id, CodedInputStream in) throws IOException {
     ByteString update = null;
@@ -141,6 +151,8 @@ public final class FrameReader {
         case RESPONSE_ERROR -> error = Error.parseFrom(in.readBytes());
         case RESPONSE_UPDATE ->
             update = update == null ? in.readBytes() : update.concat(in.readBytes());
+        case RESPONSE_PASS ->
+            Pass.parse(in.readBytes().newCodedInput()).ifPresent(listener::passed);
         default -> in.skipField(key);
       }
     }

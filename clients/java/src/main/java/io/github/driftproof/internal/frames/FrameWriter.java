@@ -70,6 +70,11 @@ public final class FrameWriter {
     if (start < 0 || out.writerIndex() - start + batch.cost() > QUICK_BYTES) {
       begin(Frame.APPENDS);
     }
+    putAppend(out, tag, secret, batch);
+    return this;
+  }
+
+  static void putAppend(ByteBuf out, int tag, long secret, Joined batch) {
     if (batch.mark() != 0) {
       out.writeIntLE(MARK_TAG).writeLongLE(batch.mark());
     }
@@ -87,7 +92,6 @@ public final class FrameWriter {
       varint(varint(varint(out, 0), size), head.readableBytes());
       out.writeBytes(head).writeBytes(events);
     }
-    return this;
   }
 
   /** Finishes the last frame, and returns the buffer. */

@@ -11,21 +11,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The batches that one connection has sent, by their tags. It gathers each request's acks into the
- * reply that gRPC would have given, so that an answer means the same on either way.
+ * The batches that one connection or path has sent, by their tags. It gathers each request's acks
+ * into the reply that gRPC would have given, so that an answer means the same on either way.
  */
 public final class Unanswered {
   /** The batches of one write. */
   public static final class Request {
     private final AppendManyResponse.Builder reply = AppendManyResponse.newBuilder();
     private final List<Joined> batches;
+    private final long secret;
+    private final boolean[] answered;
     private final int cost;
     private final double sentAt;
     private Credit credit;
     private int left;
 
-    public Request(List<Joined> batches, double sentAt) {
+    public Request(List<Joined> batches, long secret, double sentAt) {
       this.batches = batches;
+      this.secret = secret;
+      answered = new boolean[batches.size()];
       this.sentAt = sentAt;
       left = batches.size();
       cost = Joined.costOf(batches);
@@ -33,6 +37,22 @@ public final class Unanswered {
 
     public int cost() {
       return cost;
+    }
+
+    List<Joined> batches() {
+      return batches;
+    }
+
+    long secret() {
+      return secret;
+    }
+
+    double sentAt() {
+      return sentAt;
+    }
+
+    boolean isAnswered(int index) {
+      return answered[index];
     }
 
     public boolean isAnswered() {
@@ -50,6 +70,7 @@ public final class Unanswered {
 
     private void answer(int index, int status, Credit told) {
       left--;
+      answered[index] = true;
       credit = told;
       if (told.set() != 0) {
         while (reply.getSetsCount() < batches.size()) {
@@ -124,19 +145,30 @@ public final class Unanswered {
     return places.isEmpty();
   }
 
-  /** Gives each batch a tag that no unanswered one has, and writes it. */
-  public void send(Request request, long secret, FrameWriter out) throws IOException {
+  /** Forgets the batches, so that their acks are passed over. */
+  void clear() {
+    places.clear();
+  }
+
+  /** Writes those of a request's batches that are unanswered. */
+  public void send(Request request, FrameWriter out) throws IOException {
     if (places.size() + request.batches.size() >= NUMBERS) {
       throw new IOException("too many appends are unanswered");
     }
-    int tripBits = (request.sentAt - timedAt < TRIP_LASTS ? trip : UNKNOWN_TRIP) << NUMBER_BITS;
     for (int i = 0; i < request.batches.size(); i++) {
-      var place = new Place(request, i);
-      do {
-        last = (last + 1) % NUMBERS;
-      } while (places.putIfAbsent(last, place) != null);
-      out.append(tripBits | last, secret, request.batches.get(i));
+      if (!request.answered[i]) {
+        out.append(enter(request, i), request.secret, request.batches.get(i));
+      }
     }
+  }
+
+  /** Gives a batch a tag that no unanswered one has. */
+  int enter(Request request, int index) {
+    var place = new Place(request, index);
+    do {
+      last = (last + 1) % NUMBERS;
+    } while (places.putIfAbsent(last, place) != null);
+    return (request.sentAt - timedAt < TRIP_LASTS ? trip : UNKNOWN_TRIP) << NUMBER_BITS | last;
   }
 
   public void credited(Credit told) {

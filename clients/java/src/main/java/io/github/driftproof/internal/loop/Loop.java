@@ -2,8 +2,8 @@ package io.github.driftproof.internal.loop;
 
 import io.github.driftproof.DriftproofException;
 import io.github.driftproof.internal.core.Errors;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.nio.NioEventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
@@ -40,7 +40,7 @@ public final class Loop {
   private final Breaker breaker = new Breaker();
   private final ClientLock lock = new ClientLock(breaker);
   private final EventLoopGroup group = new NioEventLoopGroup(1, daemons("driftproof-loop"));
-  private final EventLoop thread = group.next();
+  private final NioEventLoop thread = (NioEventLoop) group.next();
   private final ExecutorService helpers =
       Executors.newCachedThreadPool(daemons("driftproof-helper"));
   private final ThreadPoolExecutor waker = oneAtATime(daemons("driftproof-waker"));
@@ -111,7 +111,7 @@ public final class Loop {
     return lock;
   }
 
-  public EventLoop thread() {
+  public NioEventLoop thread() {
     return thread;
   }
 
@@ -183,8 +183,11 @@ public final class Loop {
         });
   }
 
-  /** Netty would log a task's failure and go on. A client that has failed sends nothing more. */
-  private void step(Runnable action) {
+  /**
+   * Runs an action now. Netty would log a task's failure and go on, but a client that has failed
+   * sends nothing more.
+   */
+  public void step(Runnable action) {
     if (!breaker.isTripped()) {
       breaker.run(action);
     }

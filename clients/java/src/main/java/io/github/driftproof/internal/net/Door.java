@@ -405,7 +405,8 @@ public final class Door {
               (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));
       boolean lane = laneFor(bulk);
       bulkCalls += bulk ? 1 : 0;
-      double gap = lane ? spareGap() : 0;
+      // No event waits for a standby.
+      double gap = lane && sharedUntil < Double.POSITIVE_INFINITY ? spareGap() : 0;
       loop.io(left ? () -> exchange.end(LEFT) : () -> connection(lane, gap).open(exchange));
       calls.put(exchange, outlasts);
       scope.onCancel(

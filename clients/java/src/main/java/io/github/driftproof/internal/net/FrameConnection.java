@@ -4,6 +4,7 @@ import io.github.driftproof.internal.core.Directory;
 import io.github.driftproof.internal.frames.Credit;
 import io.github.driftproof.internal.frames.FrameReader;
 import io.github.driftproof.internal.frames.FrameWriter;
+import io.github.driftproof.internal.frames.Pass;
 import io.github.driftproof.internal.frames.Unanswered;
 import io.github.driftproof.internal.frames.Welcome;
 import io.github.driftproof.internal.loop.Loop;
@@ -16,8 +17,8 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * A connection that carries appends and renewals, in the door's own frames. Only the loop's thread
- * uses it, and without the lock.
+ * A connection that carries appends and renewals, in the door's own frames. Small appends take a
+ * path beside it if they can. Only the loop's thread uses it, and without the lock.
  */
 final class FrameConnection extends Connection implements FrameReader.Listener {
   /** How a connection has ended. */
@@ -59,6 +60,11 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   private final FrameReader reader = new FrameReader(this);
   private final Unanswered unanswered = new Unanswered();
   private final Deque<Consumer<Door.Health>> probes = new ArrayDeque<>(2);
+  private final boolean usesDatagrams;
+
+  /** This is null until the door has given a pass. */
+  private PathSocket path;
+
   private Ending ending = Ending.FAILED;
   private double usedAt = Loop.now();
   private boolean anyAnswered;
@@ -71,6 +77,7 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   FrameConnection(Network network, String addr, Owner owner) {
     super(network, addr, PROTOCOL, GrpcConnection.PROTOCOL);
     this.owner = owner;
+    usesDatagrams = network.datagrams();
     Directory directory = network.directory();
     cluster = directory.cluster();
     key = network.access().key();
@@ -91,12 +98,20 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   }
 
   /** Sends a request. The owner may look at it, on the loop, whenever it hears of an answer. */
-  void send(Unanswered.Request request, long secret) {
-    if (isUsable()) {
-      usedAt = Loop.now();
+  void send(Unanswered.Request request) {
+    usedAt = Loop.now();
+    if (isUsable() && path != null) {
+      path.send(request, unanswered.isEmpty());
+    } else {
+      sendFrames(request);
+    }
+  }
+
+  private void sendFrames(Unanswered.Request request) {
+    if (failure() == null) {
       FrameWriter out = writer(request.cost());
       try {
-        unanswered.send(request, secret, out);
+        unanswered.send(request, out);
         write(out);
       } catch (IOException full) {
         out.finish().release();
@@ -216,6 +231,22 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
   }
 
   @Override
+  public void passed(Pass pass) {
+    if (usesDatagrams && failure() == null) {
+      if (path == null) {
+        path =
+            new PathSocket(loop, channel().remoteAddress(), this::sendFrames, this::pathAnswered);
+      }
+      path.take(pass);
+    }
+  }
+
+  private void pathAnswered() {
+    ending = Ending.SERVED;
+    loop.post(owner::answered);
+  }
+
+  @Override
   public void noticed(long secret, long version) {
     loop.post(() -> owner.noticed(secret, version));
   }
@@ -237,6 +268,9 @@ final class FrameConnection extends Connection implements FrameReader.Listener {
 
   @Override
   void closed(String why) {
+    if (path != null) {
+      path.end();
+    }
     Ending how = ending;
     loop.post(() -> owner.ended(how, why));
     probes.forEach(then -> then.accept(Door.Health.DEAD));

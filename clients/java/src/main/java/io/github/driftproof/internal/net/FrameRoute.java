@@ -48,6 +48,9 @@ final class FrameRoute implements FrameConnection.Owner {
   /** This is null until the door has greeted the connection. */
   private Welcome welcome;
 
+  /** One has failed or is late, and the door has not been probed since. */
+  private boolean handshakeFailed;
+
   private double dialFrom;
   private double dialledAt;
 
@@ -75,13 +78,44 @@ final class FrameRoute implements FrameConnection.Owner {
   /** Opens a stream, once a handshake has ended or has lasted for so many seconds. */
   void open(
       Scope scope, double patience, AppendStream.Listener listener, Consumer<AppendStream> opened) {
-    dialIfDue();
-    double wait = dialledAt + patience - Loop.now();
-    if (connection != null && welcome == null && wait > 0) {
-      changed.awaitUpTo(scope, wait, () -> opened.accept(newStream(scope, listener)));
-    } else {
-      opened.accept(newStream(scope, listener));
+    Runnable go = () -> opened.accept(newStream(scope, listener));
+    checkAfterFailedHandshake(
+        scope,
+        listener,
+        () -> {
+          dialIfDue();
+          double wait = dialledAt + patience - Loop.now();
+          if (connection == null || welcome != null || wait <= 0) {
+            go.run();
+            return;
+          }
+          changed.awaitUpTo(
+              scope,
+              wait,
+              () -> {
+                handshakeFailed = !isOpen();
+                checkAfterFailedHandshake(scope, listener, go);
+              });
+        });
+  }
+
+  /** The door may be swamped with handshakes, so it gets no other until it has answered a probe. */
+  private void checkAfterFailedHandshake(
+      Scope scope, AppendStream.Listener listener, Runnable then) {
+    if (!handshakeFailed) {
+      then.run();
+      return;
     }
+    door.probe(
+        scope,
+        health -> {
+          if (health == Door.Health.DEAD) {
+            listener.broken(new NoAnswer(door.obstacle()));
+          } else {
+            handshakeFailed = false;
+            then.run();
+          }
+        });
   }
 
   private AppendStream newStream(Scope scope, AppendStream.Listener listener) {
@@ -200,6 +234,7 @@ final class FrameRoute implements FrameConnection.Owner {
 
   @Override
   public void ended(FrameConnection.Ending ending, String why) {
+    handshakeFailed = ending == FrameConnection.Ending.FAILED && welcome == null;
     connection = null;
     welcome = null;
     if (ending == FrameConnection.Ending.SERVED) {
@@ -250,10 +285,10 @@ final class FrameRoute implements FrameConnection.Owner {
 
     @Override
     public void send(Session session, List<Joined> batches) {
-      var request = new Unanswered.Request(batches, Loop.now());
+      var request = new Unanswered.Request(batches, session.getSecret(), Loop.now());
       requests.add(request);
       cost += request.cost();
-      loop.io(() -> carrier.send(request, session.getSecret()));
+      loop.io(() -> carrier.send(request));
     }
 
     @Override

@@ -14,17 +14,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 
 /** What all connections of one client share. */
-public record Network(Loop loop, Access access, Trust trust, Names names, Directory directory) {
+public record Network(
+    Loop loop, Access access, Trust trust, Names names, Directory directory, boolean datagrams) {
   private static final int LONGEST_TRIP_MS = 400;
   private static final int TIMINGS = 3;
 
-  public Network(Loop loop, Access access, Trust trust, boolean discover) {
+  public Network(Loop loop, Access access, Trust trust, boolean discover, boolean datagrams) {
     this(
         loop,
         access,
         trust,
         new Names(loop::help, new FreshResolver(InetAddress::getAllByName, System::nanoTime)),
-        new Directory(access.addrs(), access.cluster(), discover, access::allows));
+        new Directory(access.addrs(), access.cluster(), discover, access::allows),
+        datagrams);
   }
 
   /** Measures the round trip to a door, which is infinite if it takes no connection. */

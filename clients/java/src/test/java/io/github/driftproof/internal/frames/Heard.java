@@ -61,6 +61,16 @@ final class Heard implements FrameReader.Listener {
   }
 
   @Override
+  public void passed(Pass pass) {
+    HexFormat hex = HexFormat.of();
+    note(
+        "pass",
+        hex.formatHex(pass.ticket()),
+        hex.formatHex(pass.key()),
+        hex.formatHex(pass.permit()));
+  }
+
+  @Override
   public void noticed(long secret, long version) {
     note("notice", secret, version);
   }

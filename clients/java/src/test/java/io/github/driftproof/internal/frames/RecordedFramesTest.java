@@ -33,15 +33,17 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the cases that the Go test TestRecordedFramesAreThoseOfToday has written. */
 class RecordedFramesTest {
-  private static List<JsonElement> cases(String kind) throws IOException {
+  private static List<JsonElement> cases(String... kinds) throws IOException {
     String json = Files.readString(Path.of("../conformance/testdata/frames.json"));
     List<JsonElement> found = new ArrayList<>();
     for (JsonElement each : JsonParser.parseString(json).getAsJsonArray()) {
-      if (each.getAsJsonObject().has(kind)) {
-        found.add(each.getAsJsonObject().get(kind));
+      for (String kind : kinds) {
+        if (each.getAsJsonObject().has(kind)) {
+          found.add(each.getAsJsonObject().get(kind));
+        }
       }
     }
-    assertFalse(found.isEmpty(), kind);
+    assertFalse(found.isEmpty(), kinds[0]);
     return found;
   }
 
@@ -98,9 +100,11 @@ class RecordedFramesTest {
       boolean ofBlock = append.get("OfBlock").getAsBoolean();
       var outbox = new Outbox(lease.build(), number(append, "Seq"), ofBlock, () -> {});
       outbox.add(entries, text(append, "Cursor"), 1);
-      var request = new Unanswered.Request(List.of(outbox.take(number(append, "Mark"))), 0);
+      var request =
+          new Unanswered.Request(
+              List.of(outbox.take(number(append, "Mark"))), number(append, "Secret"), 0);
       FrameWriter out = writer();
-      new Unanswered().send(request, number(append, "Secret"), out);
+      new Unanswered().send(request, out);
       assertWritten(frameOf(append), out, append);
     }
   }
@@ -109,7 +113,7 @@ class RecordedFramesTest {
   void answersAreReadAsInGoWhereverTheyAreSplit() throws IOException {
     var stream = new ByteArrayOutputStream();
     var says = new StringJoiner(" ");
-    for (JsonElement each : cases("answer")) {
+    for (JsonElement each : cases("pass", "answer")) {
       stream.write(frameOf(each));
       says.add(each.getAsJsonObject().get("Says").getAsString());
     }
@@ -198,7 +202,7 @@ class RecordedFramesTest {
   @Test
   void anyBodyIsReadOrRefused() throws IOException {
     var random = new Random(1);
-    List<JsonElement> answers = cases("answer");
+    List<JsonElement> answers = cases("pass", "answer");
     int refused = 0;
     final int tries = 100_000;
     for (int i = 0; i < tries; i++) {

@@ -41,9 +41,9 @@ class UnansweredTest {
     }
 
     Unanswered.Request send(List<Joined> batches, double now) throws IOException {
-      var request = new Unanswered.Request(batches, now);
+      var request = new Unanswered.Request(batches, 1, now);
       var out = new FrameWriter(bytes.clear());
-      unanswered.send(request, 1, out);
+      unanswered.send(request, out);
       out.finish();
       return request;
     }
