@@ -117,7 +117,7 @@ func everyAddressOfANameIsAskedWhatIsRevoked(w *world) {
 // The connection is made at the first address, where datagrams are lost.
 func everyAddressOfANameGetsItsTurnForDatagrams(w *world) {
 	if !w.drivesGo() {
-		w.Skip("this client sends no datagrams")
+		w.Skip("this client keeps no lease by datagrams")
 	}
 	const lease = 2 * shortLease
 	n := w.name(false)

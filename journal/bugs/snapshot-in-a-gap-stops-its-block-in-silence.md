@@ -18,4 +18,4 @@ The Go and Java clients begin again only if the stream's cursor names another sn
 
 ## Test
 
-`TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox` in `internal/server`, which failed without the fix. Java has the same change, and no test of it.
+`TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox` in `internal/server`, which failed without the fix. `TestJavaRebuildsAStateWhoseSnapshotIsInAGap` does the same for Java.
