@@ -12,7 +12,7 @@ Eleven bugs came from the lack of that rule. In most, the runbook's own steps de
 | Place | How it is found | What is done with it |
 | --- | --- | --- |
 | Another object in the archive, if the node has the lost one's index | It overlaps, and both have one digest at some cut | Its events up to that cut are read like a peer's, and the run is written again |
-| The same, if no node has the index | It ends at a known cut | It is copied whole. One that ends elsewhere is refused |
+| The same, if no node has the index | It ends at a known cut, or [begins at one of the present epoch](bugs/accept-loss-refuses-an-uncommitted-object.md) | It is copied whole. Any other is refused |
 | An old version in a bucket | It overlaps a committed object that is missing or damaged | Refused, since the keys may not be able to read it. No move or erasure deletes it |
 | Another folder of the cluster at the archive's address | The address is listed | Every attach, move and forget takes it over. A loss or an erasure waits for that |
 | A run in a member's `abandoned`, or an object that reaches past a fork | It has the missing run's digest, or a missing bundle's times | Its sound events go into the stand-ins |

@@ -12,7 +12,6 @@ No change here eases what a test demands.
 | `TestAStoppingWorkerHandsOnTheShardOfAStuckHandler` | Its lease is 1 s, on a real disk. If that stalls for two leases, `Work` gives up, as it is documented to | It is a story on virtual time, with the same lease and checks | 320 runs on crowded cores passed. With syncs held for 2.5 s at a time, 2 of 6 failed with the reported error, and with 1.5 s none did |
 | `TestADryRunWidensNoConsentOfOthersWhoShareItsKey`, `TestALostObjectIsReportedAndCanBeGivenUp` | The leader changed after the listing | They list again, only if the term has changed | With a handover at that moment, both failed before and pass now |
 | `TestPython/ReconnectingIsPaced` | It is not known. The client dialled 9 times where 8 are allowed, once, on a machine with four times more work than cores | Nothing was changed | 288 further runs passed, most of them on crowded cores. Up to a fifth made all 8 dials, so there is no slack: the two connections and the standby are made again outside the backoff, and the search may begin before the loss is noticed. A standby that is first dialled late would be a ninth |
-| `TestSeeds`, seed 95 | A lone server lost its runs while an object was uploaded and not yet committed. Nothing then shows that object to be of this history, so `set accept-loss` refuses and tells the operator to move it away. The simulated operator has no such step | Nothing is changed. Such a step [was added and taken out again](replaced-tests.md), since it let the test give up that object's events | It failed once, and then passed 24 times. Seed 6054 showed the same. Declaring a gap and importing any copy would remove the refusal |
 | `TestABarReplacesThePassesOfAWorkerWithNoConnection` | Unknown. A worker whose TCP is blocked gets no renewal after a revocation, so its lease is suspended. **This is an open bug of the product** | Nothing was changed, in the test or the product | It failed in one run of all tests, and then in 1 of 188 runs alone. No expected failure shows it yet |
 
 ## How they were hunted

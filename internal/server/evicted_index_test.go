@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // withEvictedIndexes returns a cluster with some archived runs, whose indexes so many of its three storage nodes have evicted.
@@ -108,10 +107,9 @@ func TestALostObjectWithAnEvictedIndexHoldsUpNoReplacement(t *testing.T) {
 }
 
 // Neither the peers nor the archive have an index to give the new node.
-func TestKnownBugALostObjectWithNoIndexHoldsUpAReplacement(t *testing.T) {
-	_, isWaiting := replacingWithALostObject(t, "*-80e-*", "*-80e-*.index-copy")
-	time.Sleep(8 * time.Second)
-	knownbug.Expect(t, isWaiting(), "the replacement waits")
+func TestALostObjectWithNoIndexHoldsUpNoReplacement(t *testing.T) {
+	c, isWaiting := replacingWithALostObject(t, "*-80e-*", "*-80e-*.index-copy")
+	c.until("the replacement ends", func() bool { return !isWaiting() })
 }
 
 // replacingWithALostObject begins to replace a node, once the archive has lost an object and some other files.

@@ -95,16 +95,16 @@ func (a archivedSet) ReportArchiving(err error) { _ = a.s.problems.report(archiv
 func (a archivedSet) ReportFetching(err error)  { _ = a.s.problems.report(fetching, err) }
 
 func (a archivedSet) AskToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
-	return a.askAbout(ctx, peer, typeFind, info)
+	return a.askAbout(ctx, peer, rpc.Call{Type: typeFind}, info)
 }
 
 func (a archivedSet) AskIfLost(ctx context.Context, peer *pb.Member, info run.Info) error {
-	return a.askAbout(ctx, peer, typeCheckLost, info)
+	return a.askAbout(ctx, peer, rpc.Call{Type: typeCheckLost}, info)
 }
 
-func (a archivedSet) askAbout(ctx context.Context, peer *pb.Member, t wire.Type, info run.Info) error {
-	err := a.s.node.peers.Do(ctx, peer, rpc.Call{Type: t, Request: append(varint.Append(nil, uint64(a.s.id)), info.Name()...)})
-	if err != nil {
+func (a archivedSet) askAbout(ctx context.Context, peer *pb.Member, call rpc.Call, info run.Info) error {
+	call.Request = append(varint.Append(nil, uint64(a.s.id)), info.Name()...)
+	if err := a.s.node.peers.Do(ctx, peer, call); err != nil {
 		return fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
 	}
 	return nil

@@ -2,8 +2,11 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -45,6 +48,34 @@ func (a archivedSet) Record(ctx context.Context, committed catalog.Runs) error {
 		s.recorded.Store(lacking[len(lacking)-1].Through)
 	}
 	return nil
+}
+
+// RecordLost gives the node what its peers have of a run, so that a change of members can end. If none has even an empty file, an operator is
+// accepting the loss. See journal/bugs/lost-object-with-no-index-holds-up-a-replacement.md.
+func (a archivedSet) RecordLost(ctx context.Context, r catalog.Run) error {
+	if !a.s.mayRecord(r) || len(a.s.salvager.Set.LastCopies()) > 0 { // it would drop those bundles for the run
+		return nil
+	}
+	named := false
+	ask := rpc.Call{Type: typeCheckUnindexed, Result: func(b []byte) error {
+		named = named || len(b) > 0
+		return nil
+	}}
+	if slices.ContainsFunc(a.s.peers(), func(peer *pb.Member) bool { return a.askAbout(ctx, peer, ask, r.Info) != nil }) || !named {
+		return nil
+	}
+	return a.s.recordArchived(catalog.Runs{r})
+}
+
+// checkUnindexed answers typeCheckUnindexed.
+func (s *set) checkUnindexed(info run.Info) ([]byte, error) {
+	own := s.catalog.Runs().Overlap(info.After, info.Through)
+	if len(own) == 0 {
+		return nil, nil
+	} else if own[0].Info != info || s.catalog.HasIndex(own[0]) {
+		return nil, errors.New("it may have that run's index")
+	}
+	return []byte{1}, nil
 }
 
 // recordArchived takes runs that a current ledger names, which are therefore of this history.

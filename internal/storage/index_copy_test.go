@@ -101,3 +101,22 @@ func TestTheCopyOfAnIndexGoesWithItsObject(t *testing.T) {
 		return len(before) > 0 && len(o.indexCopies()) == 0
 	})
 }
+
+// A new node takes a lost run by its name alone if all peers give such an answer, and the one that leaves may have the last index.
+func TestANodeThatHasAnIndexDoesNotSayThatItHasOnlyTheName(t *testing.T) {
+	t.Parallel()
+	n, bucket, _ := withManyObjects(t, 2)
+	r := n.runs()[0]
+	if _, err := n.checkUnindexed(r.Info); err == nil {
+		t.Error("it has the index, and says that it has none")
+	}
+	must(t, bucket.Delete(t.Context(), n.archiver.ObjectName(r.Info)))
+	must(t, n.catalog.Evict(r))
+	if named, err := n.checkUnindexed(r.Info); len(named) == 0 || err != nil {
+		t.Errorf("with an empty file it answers %v (%v)", named, err)
+	}
+	must(t, n.forgetUnindexed(r))
+	if named, err := n.checkUnindexed(r.Info); len(named) > 0 || err != nil {
+		t.Errorf("with no file it answers %v (%v)", named, err)
+	}
+}

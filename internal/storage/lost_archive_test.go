@@ -1,12 +1,18 @@
 package storage
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
@@ -52,6 +58,46 @@ func TestObjectsThatLostEntriesRewroteTakeThePlaceOfThoseThatTheyDeleted(t *test
 			must(t, n.readAll())
 			followFrom(t, n, 1)
 		})
+	}
+}
+
+// The node loses its runs just after an upload, so that no known cut lies at the object's end.
+func TestAnUncommittedObjectIsTakenIfItBeginsInThePresentEpoch(t *testing.T) {
+	t.Parallel()
+	for name, laterEpoch := range map[string]bool{"it does": false, "a later epoch has begun": true} {
+		n, _, r := withManyObjects(t, 2)
+		n.addWindows(3, 200)
+		n.settle()
+		change, err := n.call().Archive(t.Context(), true)
+		must(t, err)
+		uploaded, _ := run.ParseName(change.GetAdd()[0].GetName())
+		if n.archived, n.epochs = r.runs, (epoch.Chain{{Id: 1, Index: uploaded.After}}); laterEpoch {
+			n.epochs[0].Index++
+		}
+		n.shut()
+		n.fs = newMem(2)
+		n.open()
+		n.until("it has the committed runs", func() bool { return n.tryArchive(r, false) == nil && n.runs().Reach(catalog.Origin) == uploaded.After })
+
+		took, err := n.node.TakeCopies(t.Context(), 0, new(pb.Member))
+		if has := n.catalog.Has(catalog.Run{Info: uploaded}); took != has || has == laterEpoch || (pb.CodeOf(err) == pb.Code_CODE_REFUSED) != laterEpoch {
+			t.Errorf("%s: it has taken the object: %v, %v (%v)", name, took, has, err)
+		}
+	}
+}
+
+func TestARunWaitsAWhileForTheOneBeforeItToBeArchived(t *testing.T) {
+	t.Parallel()
+	n, _, r := withManyObjects(t, 1)
+	n.addWindows(4, 200)
+	n.seal()
+	_, err := n.rewrite(t.Context(), n.runs()[3:5], archiver.Level, n.history.first)
+	if must(t, errors.Join(err, n.tryArchive(r, true))); len(r.runs) != 1 {
+		t.Fatalf("before the earlier merge has ended, the archive has %v", r.runs)
+	}
+	n.later += time.Minute
+	if must(t, n.tryArchive(r, true)); len(r.runs) != 2 {
+		t.Errorf("a minute later, the archive has %v", r.runs)
 	}
 }
 

@@ -56,6 +56,9 @@ const (
 	typeCheckLost       // takes a set and a run's name, and fails unless the node has neither a copy nor the object
 	typeListAbandoned   // takes a set, and gives the names of files, one a line
 	typeSurveyAbandoned // takes a set, and of each lost piece its two indexes and its digest. It sends what typeSurvey does
+
+	// This call came with version 7.
+	typeCheckUnindexed // takes a set and a run's name, and fails if the node has more of it than an empty file. It gives a byte if it has that
 )
 
 // Frames of the Ledger service.

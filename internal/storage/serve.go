@@ -55,7 +55,7 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeFindClaim {
 		return n.serveFindClaim(ctx, request)
 	}
-	if t == typeList || t == typeFind || t == typeCheckLost {
+	if t == typeList || t == typeFind || t == typeCheckLost || t == typeCheckUnindexed {
 		return n.servePeer(ctx, t, request)
 	}
 	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart || t == typeSurveyVerdicts || t == typeTakeCopies || t == typeSurveyAbandoned {
@@ -96,6 +96,8 @@ func (n *Node) servePeer(ctx context.Context, t wire.Type, request []byte) ([]by
 		s, err := n.set(wire.SetID(r.Next()))
 		if info, ok := run.ParseName(string(r.Rest)); err == nil && ok && t == typeFind {
 			return nil, s.archiver.FindForPeer(ctx, info)
+		} else if err == nil && ok && t == typeCheckUnindexed {
+			return s.checkUnindexed(info)
 		} else if err == nil && ok {
 			return nil, s.archiver.CheckLost(ctx, info)
 		}

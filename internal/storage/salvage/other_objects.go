@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -72,6 +73,7 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	for _, r := range slices.Concat(committed, l.Runs) {
 		digests[r.After], digests[r.Through] = r.AfterDigest, r.Digest
 	}
+	followOn(digests, objects, l.State)
 	var empty []run.Info
 	if len(objects) > 0 {
 		if empty, err = s.emptyObjects(ctx); err != nil {
@@ -105,6 +107,18 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	}
 	took, err = s.takeRuns(ctx, from)
 	return took, cmp.Or(err, unproven)
+}
+
+// followOn adds to some known cuts the ends of the objects that begin at one in the present epoch. The log never goes back within an epoch,
+// so no other history leads on from there. The latest object comes first. See journal/bugs/accept-loss-refuses-an-uncommitted-object.md.
+func followOn(digests map[uint64]uint64, objects []archiver.Listed, state *pb.SetState) {
+	present := epoch.Chain(state.GetEpochs()).Last()
+	for _, o := range slices.Backward(objects) {
+		_, endIsKnown := digests[o.Run.Through]
+		if r := o.Run; present != nil && r.After >= present.GetIndex() && r.AfterDigest != 0 && digests[r.After] == r.AfterDigest && !endIsKnown && r.Through <= state.GetSealed() {
+			digests[r.Through] = r.Digest
+		}
+	}
 }
 
 // emptyObjects returns the runs with no events that the archive has and the ledger does not name, the latest first.
