@@ -18,7 +18,7 @@ The other three were rejected on paper.
 
 ## Details that mattered
 
-- **The first deal waits** for a pause in joins: 0.4 s, plus 0.5 µs a shard (1.4 s at 2 million, 2 s at most), and no longer than 7 s.
+- **The first deal waits** for a pause in joins: 0.4 s, plus 0.5 µs a shard (1.4 s at 2 million, 2 s at most), and no longer than 7 s. From version 7 that bound is shorter by the part for the shards, so 6 s at 2 million.
   A fleet that takes longer than that to start is dealt to early and rebalanced afterward, and may pass 1.2 grants a shard.
 - **A share counts overdue workers' shards as free.** Dead sessions end over 3.3 s, a few hundred in each tick. Spreading each
   tick's orphans evenly would send every survivor dozens of notices. Topping one survivor after another up to the final share sends one.

@@ -16,14 +16,20 @@ const fewChanges = 32
 // Changes waits for a session's next change. The server must have seen the session open. It returns a small answer, and sends a large one itself.
 func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
 	known := req.GetChanges()
-	few := func(m *state.Machine) *pb.Response { return m.Changes(req.GetKeyId(), known, fewChanges+1) }
+	few := func(m *state.Machine) *pb.Response { // or nil if there are more
+		latest := m.Changes(req.GetKeyId(), known, 0).GetUpdate().GetVersion()
+		if latest-min(known.GetHave(), latest) > fewChanges {
+			return nil
+		}
+		return m.Changes(req.GetKeyId(), known, fewChanges)
+	}
 	resp, err := a.watch(known.GetWaitMs(), few, func(_ *state.Machine, resp *pb.Response) []Topic {
-		if resp.GetUpdate().GetVersion() > known.GetHave() {
+		if resp == nil || resp.GetUpdate().GetVersion() > known.GetHave() {
 			return nil
 		}
 		return []Topic{{Changed: wire.Secret(known.GetSession().GetSecret())}}
 	})
-	if err != nil || len(resp.GetUpdate().GetChanges()) <= fewChanges {
+	if err != nil || resp != nil {
 		return resp, err
 	}
 	return nil, a.SendLarge(id, func(context.Context) (*pb.Response, error) { return a.LookUp(req) })

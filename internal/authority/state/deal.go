@@ -17,7 +17,8 @@ import (
 
 const (
 	// A pool with no members holds its first deal until joins pause for warmUpQuiet, and a little more
-	// for each shard: the larger the pool, the more a wrong first deal costs.
+	// for each shard: the larger the pool, the more a wrong first deal costs. Dealing takes about that much for a
+	// shard too, so it begins that much before maxWarmUp at the latest, and those who join meanwhile still get their shares.
 	warmUpQuiet    = 400 * time.Millisecond
 	warmUpPerShard = 500 * time.Nanosecond
 	maxWarmUpQuiet = 2 * time.Second
@@ -48,12 +49,17 @@ const (
 )
 
 // noteChurn comes just before a member joins or leaves.
-func (p *pool) noteChurn(now time.Duration, joins bool) {
+func (m *Machine) noteChurn(p *pool, joins bool) {
+	now := m.clock.now
 	if joins && p.members == 0 {
 		p.warmUp.begin(now)
 	}
 	if joins && (p.members == 0 || now < p.warmUp.ends) {
-		p.warmUp.extend(now, min(warmUpQuiet+warmUpPerShard*time.Duration(p.size), maxWarmUpQuiet), maxWarmUp)
+		dealing, longest := min(warmUpPerShard*time.Duration(p.size), maxWarmUpQuiet-warmUpQuiet), maxWarmUp
+		if m.has(timelyDeals) {
+			longest -= dealing
+		}
+		p.warmUp.extend(now, warmUpQuiet+dealing, longest)
 	}
 	if p.mustRecall(now) {
 		return // rebalancing has begun, and steady churn must not stop it

@@ -157,6 +157,19 @@ func TestColdStart(t *testing.T) {
 	}
 }
 
+func TestALargePoolIsDealtWhileTheLastWorkersJoin(t *testing.T) {
+	f := newFleet(t, &pb.PoolSpec{Shards: 2_000_000})
+	f.must(&pb.ClusterVersion{Version: version.V7})
+	f.join(4000, 6500*time.Millisecond)
+	if f.info().Grants == 0 {
+		t.Errorf("nothing was dealt after %v", f.now)
+	}
+	f.run(15 * time.Second)
+	if f.requireEven(); f.info().Grants > 2_200_000 {
+		t.Errorf("it took %d grants", f.info().Grants)
+	}
+}
+
 func TestLoneWorkerStartsQuickly(t *testing.T) {
 	f := newFleet(t, &pb.PoolSpec{Shards: 3000})
 	f.join(1, 0)

@@ -223,7 +223,7 @@ func (m *Machine) setMember(h *holding, member bool) {
 			h.pool.noteDeparture(now, m.longestTurnover(), !h.session.overdue && !h.session.called())
 		}
 		if !h.onProbation {
-			h.pool.noteChurn(now, member)
+			m.noteChurn(h.pool, member)
 		}
 		h.pool.members += one(member) - one(h.member)
 		h.member = member

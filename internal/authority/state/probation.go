@@ -56,6 +56,6 @@ func (p *pool) mustAdmit() bool {
 func (m *Machine) admit(p *pool) {
 	h := p.probation.top()
 	m.editSession(h.session)
-	p.noteChurn(m.clock.now, false)
+	m.noteChurn(p, false)
 	h.onProbation, h.since, h.failingUntil = false, m.clock.now, 0
 }

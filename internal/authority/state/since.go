@@ -27,6 +27,7 @@ const (
 	shortTurnovers  applyRule = version.V6 // a turnover lasts no longer than a deploy, where departures kept it going for an hour
 	keptTrials      applyRule = version.V6 // rebalancing leaves a block alone that has just been moved away from where it failed
 	keptResizes     applyRule = version.V6 // a group keeps its cursors from before its last resizes, however many shares it had
+	timelyDeals     applyRule = version.V7 // the bound on the wait for a first deal includes the time that the deal takes
 	notedMoves      applyRule = version.V7 // a group remembers that a seek has moved it
 	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
 	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted
