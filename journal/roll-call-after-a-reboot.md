@@ -33,3 +33,10 @@ In driftlab, with TLS, two gateways and 20 workers on four cores, all servers lo
 
 One case is heard for 1.25 s that was heard for 6 s. All disks and records go back. Every gateway that answers was cut off from before the images until the reboot, under one leader. The node that knows better
 came only after that cut, and its connections are not reset. The cluster then halts when that node calls, as it does for any later one. Until then the servers hear just what they would after a plain power cut, so no shorter wait can cover it.
+`TestKnownBugAGatewayThatNoOtherNamesIsNotWaitedFor` shows that case, and that the cluster halts when the gateway calls.
+
+## The model
+
+`models/roll.pml` lets three gateways link, restart and take marks in any order, and checks that this case is the only one: a gateway that the leader does not wait for has linked after every mark that it is shown,
+and after the log's last leader began. That holds in all 90,800 states. It fails if no mark is needed, if a mark of an earlier leader is enough, if one matching mark is enough, or if marks only count the gateways.
+Our first model let the image be taken at any step and treated all gateways alike, and ran out of memory at 72 million states. One lost entry and one chosen silent gateway lose no case.

@@ -1,8 +1,11 @@
 package nodesim
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func twoGateways(s *setup) { s.Gateways = 2 }
@@ -70,4 +73,33 @@ func TestAGatewayThatKnowsOnlyAnEarlierLeaderEndsNoWait(t *testing.T) {
 			w.sleep(3 * time.Second)
 		}
 	})
+}
+
+// The second gateway comes only after the first has been cut off, so no mark that the first shows can name it. It is late too.
+func TestKnownBugAGatewayThatNoOtherNamesIsNotWaitedFor(t *testing.T) {
+	var committed atomic.Bool
+	tellWith(t, twoGateways, func(w *world, _ dice) {
+		var start func()
+		w.locked(func() { start = w.powerOff(w.secondGateway()) })
+		w.nextHolder(time.Minute, 1)
+		w.sleep(5 * time.Second)
+		healFirst := w.deafen(w.gateway().host)
+		w.sleep(200 * time.Millisecond)
+		putBack := w.imageServers(true)
+		start()
+		w.sleep(3 * time.Second)
+		w.must(w.putPool("lost"), "making a pool")
+		w.sleep(5 * time.Second)
+		healSecond := w.mute(w.secondGateway().host)
+		w.locked(putBack)
+		healFirst()
+		go func() { committed.Store(w.putPool("on-old-disks") == nil) }()
+		w.sleep(5 * time.Second)
+		healSecond()
+		w.awaitStatus(halted)
+	})
+	if _, isChild := childSeed(t); !isChild {
+		t.Skip("each run failed as expected")
+	}
+	knownbug.Expect(t, committed.Load(), "servers on old disks commit before they hear a gateway that no other names")
 }
