@@ -95,6 +95,8 @@ type Config struct {
 	// Logger hears of handlers that fail, sessions that end, doors that cannot be used (as when a
 	// certificate fails its check) and, at debug level, changes of door. The default is slog.Default().
 	Logger *slog.Logger
+	// OnWait is told how long each append, and each group of published events, took to be stored. It must be quick, as Hooks must.
+	OnWait func(Wait)
 }
 
 // readEnv fills in what the caller left out.

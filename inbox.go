@@ -94,8 +94,8 @@ type ProducerOptions struct {
 // Producer publishes to one inbox. It needs no session and no closing. It numbers its events, and sends each again until it is stored.
 // They are stored once, and those of one partition in the order of the calls. If one is not stored, no later one is.
 type Producer struct {
-	client *Client
-	id     string
+	client    *Client
+	id, inbox string
 
 	// The client's lock guards these.
 	core    *producer.Producer
@@ -103,6 +103,7 @@ type Producer struct {
 	blocked line.Line
 	report  report
 	waiters []publishWaiter // by end
+	times   publishTimes
 }
 
 type publishWaiter struct {
@@ -126,7 +127,7 @@ func (c *Client) NewProducer(ctx context.Context, name string, o ProducerOptions
 	if o.Resume {
 		o.First = found.GetNext()
 	}
-	p := &Producer{client: c, id: cmp.Or(o.ID, inbox.IssueID(found.GetBirth(), rand.Uint64()))}
+	p := &Producer{client: c, inbox: name, id: cmp.Or(o.ID, inbox.IssueID(found.GetBirth(), rand.Uint64()))}
 	if p.core, err = producer.New(producerHost{c.core, p}, &pb.FindInboxRequest{Inbox: name, Producer: p.id}, found, max(o.First, 1)); err != nil {
 		return nil, publishCause(err)
 	}
@@ -185,6 +186,9 @@ func (p *Producer) send(ctx context.Context, messages []Message) (end uint64, er
 		if p.blocked.Admits(call) && !p.core.Full() {
 			c.driver.MayWrite()
 			c.producers[p] = struct{}{}
+			if next := p.core.Next(); c.config.OnWait != nil && len(messages) > 0 {
+				p.times.add(next, next+uint64(len(messages)), c.core.Now())
+			}
 			p.core.Add(messages)
 			return p.core.Next(), nil
 		}
@@ -313,6 +317,9 @@ func (h producerHost) Changed() {
 		p.client.unreported.note(&p.report, p.unknown(p.core.Err()))
 	} else {
 		h.Published()
+		if events, since := p.times.confirm(p.core.Stored() + p.core.Uncompared()); events > 0 {
+			p.client.noteWait(p.inbox, events, since)
+		}
 	}
 	if p.changed.Fire(); stopped || p.core.Idle() {
 		delete(p.client.producers, p)

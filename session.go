@@ -365,6 +365,9 @@ func (h host) Waiter(l *holder.Lease) any {
 func (h host) Answered(a holder.Answer) {
 	l := a.Lease.Owner.(*Lease)
 	err := l.answered(a)
+	if err == nil && h.config.OnWait != nil {
+		h.noteWait(l.Shard(), int(a.Events), a.MadeAt)
+	}
 	if l.session.hooks.Appended != nil {
 		h.hooks.queue = append(h.hooks.queue, hookCall{result: Result{Lease: l, Tag: a.Tag, Seq: Seq(a.Seq), Count: int(a.Count), Err: err}})
 	}

@@ -45,6 +45,7 @@ func nodeWorld(t *testing.T, program string) (*world, *exec.Cmd) {
 func TestTypeScriptInterface(t *testing.T) {
 	w, cmd := nodeWorld(t, "test/live.js")
 	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: "arrivals", Partitions: 2}))
+	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: "timed-inbox", Partitions: 2}))
 	w.must(w.client.Admin().PutPool(w.ctx, driftproof.Pool{Name: "tracked", Shards: 2, Partitions: 2}))
 	w.must(w.client.Admin().PutPool(w.ctx, driftproof.Pool{Name: "one", Shards: 1}))
 	if out, err := cmd.CombinedOutput(); err != nil {

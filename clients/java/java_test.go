@@ -47,6 +47,7 @@ func TestJavaInterface(t *testing.T) {
 	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "one", Shards: 1}))
 	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "tracked", Shards: 2, Partitions: 2}))
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "arrivals", Partitions: 2}))
+	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "timed-inbox", Partitions: 2}))
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "single", Partitions: 1}))
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "ordered", Partitions: 1}))
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "counting", Partitions: 1}))

@@ -1,6 +1,7 @@
 """Inboxes and subjects. python_test.go makes the inbox "arrivals" and the pool "tracked", each with 2 partitions."""
 
 import asyncio
+import collections
 import unittest
 
 import driftproof
@@ -47,6 +48,21 @@ class Inboxes(unittest.IsolatedAsyncioTestCase):
                 stop.set()
                 await working
             self.assertEqual(got, [scan(n) for n in range(3, 101, 5)])
+
+    async def test_the_hook_hears_of_each_stored_event_once_though_it_raises(self) -> None:
+        heard: collections.Counter[str] = collections.Counter()
+
+        def hear(wait: driftproof.Wait) -> None:
+            heard[wait.name] += wait.events if 0 < wait.seconds < 600 else 0
+            raise RuntimeError("the hook fails")
+
+        with self.assertLogs("asyncio"):
+            async with driftproof.Client(on_wait=hear) as client, await client.acquire("timed") as lease:
+                producer = await client.producer("timed-inbox")
+                for _ in range(50):
+                    await lease.send(b"a", b"b")
+                    await producer.send(Message("timed", b""))
+        self.assertEqual(heard, {"timed": 100, "timed-inbox": 50})
 
     async def test_a_read_takes_one_subject(self) -> None:
         async with driftproof.Client() as client, await client.acquire("about") as lease:

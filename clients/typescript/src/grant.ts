@@ -4,6 +4,7 @@ import type { Change } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { AppendOptions, Lease } from "./lease.js";
 import { EVENT_COST, Outbox } from "./outbox.js";
 import type { Pipeline } from "./pipeline.js";
+import type { NoteWait } from "./settings.js";
 import { turn, turnIfDue } from "./slices.js";
 import type { Term } from "./term.js";
 import type { Unreported } from "./unreported.js";
@@ -20,6 +21,7 @@ const DRAINING = new DriftproofError("draining", "the shard is being handed on")
 export interface Holder {
   readonly term: Term;
   readonly unreported: Unreported;
+  readonly noteWait: NoteWait | undefined;
   /** The cluster's. */
   readonly version: number;
   pipelineFor(set: number): Pipeline;
@@ -69,6 +71,7 @@ export class Grant implements Lease {
     this.slot = change.slot;
     const ref = { shardId: change.shardId, token: change.token };
     this.outbox = new Outbox(ref, Number(change.next), () => this.#answered());
+    this.outbox.onStored = holder.noteWait?.bind(undefined, change.shard);
     this.#holder = holder;
     this.pipeline = holder.pipelineFor(change.set);
     this.#hasCursor = this.cursor.length > 0;

@@ -6,6 +6,7 @@ import { Grant, type Holder } from "./grant.js";
 import type { Outbox } from "./outbox.js";
 import { CONFIRMED_IS_GONE, Pipeline } from "./pipeline.js";
 import { Recalls } from "./recalls.js";
+import type { NoteWait } from "./settings.js";
 import { Settling } from "./settling.js";
 import type { Term } from "./term.js";
 import type { Unreported } from "./unreported.js";
@@ -30,6 +31,7 @@ export class Holdings implements Holder {
   #slotSets: Buffer = Buffer.alloc(0);
   /** Is called when its pool has been retired. */
   onRetired: ((why: DriftproofError) => void) | undefined;
+  noteWait: NoteWait | undefined;
   /** Why it takes no new leases. */
   #refusal: DriftproofError | undefined;
 

@@ -8,6 +8,6 @@ export { AppendError, DriftproofError, type ErrorCode, LostEventsError, TrimmedE
 export type { AppendOptions, Lease } from "./lease.js";
 export type { Producer, ProducerOptions } from "./producer.js";
 export type { Abortable, FeedOptions, FeedPage, MarkedEvent, ReadOptions, ShardInfo, StoredEvent } from "./reads.js";
-export type { ClientOptions, Logger } from "./settings.js";
+export type { ClientOptions, Logger, Wait } from "./settings.js";
 export { type Appender, resumeSource, type Source, type SourceInfo } from "./source.js";
 export { type Handler, shutdownSignal } from "./worker.js";

@@ -26,6 +26,8 @@ export interface Batch extends Append {
   mark: bigint;
   /** Once it is sent, a batch is bound to its numbers and never changes. */
   sent: boolean;
+  /** When its first append was made. */
+  readonly since: number;
 }
 
 /** One copy of a batch. `first` says that all earlier ones of the lease were confirmed when it was sent. */
@@ -67,6 +69,7 @@ export class Outbox {
   /** Window keeps these two. */
   parked = false;
   answeredIn = 0;
+  onStored: ((events: number, since: number) => void) | undefined;
   #batches: Batch[] = [];
   /** How many of the batches are on the current stream. */
   #flying = 0;
@@ -117,7 +120,8 @@ export class Outbox {
       last.made = made;
     } else {
       const seq = this.next;
-      this.#batches.push({ seq, events, subjects, shards, cursor, size, made, save: 0, mark: 0n, sent: false });
+      const since = performance.now();
+      this.#batches.push({ seq, events, subjects, shards, cursor, size, made, save: 0, mark: 0n, sent: false, since });
     }
     if (!shards) this.next += events.length;
     this.size += size;
@@ -174,6 +178,7 @@ export class Outbox {
       this.stored = endOf(first);
       this.confirmed = first.made;
       this.size -= first.size;
+      this.onStored?.(first.events.length, first.since);
     }
     this.#answered();
   }

@@ -35,6 +35,7 @@ interface Batch {
   readonly copies: readonly Uint8Array[];
   readonly subjects: readonly string[] | undefined;
   readonly size: number;
+  readonly since: number;
 }
 
 /**
@@ -132,7 +133,7 @@ export class Producer {
       throw this.#failure;
     }
     const size = bytes + EVENT_COST * copies.length;
-    this.#unsent.push({ copies, subjects, size });
+    this.#unsent.push({ copies, subjects, size, since: performance.now() });
     this.#size += size;
     this.#next += copies.length;
     if (!this.#sending) void this.#sendAll();
@@ -157,6 +158,7 @@ export class Producer {
 
   async #sendNext(): Promise<void> {
     const { settings } = this.#all;
+    const since = this.#unsent[0]?.since ?? 0;
     const { events, subjects, size } = this.#join();
     const most = this.#unsent.length > 0 ? Math.min(2 * this.#joined, MOST_JOINED) : this.#joined;
     const request = {
@@ -176,6 +178,7 @@ export class Producer {
     if (!pending) this.#stored = this.#sent;
     settings.unreported.noteRepeats(this, pending);
     this.#size -= size;
+    settings.noteWait?.(this.#inbox, events.length, since);
     this.#all.confirmedAt = performance.now();
     const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);
     this.#joined = Math.max(LEAST_JOINED, Math.min(most, fitting));

@@ -43,6 +43,7 @@ export class Session {
     this.#settings = settings;
     this.term = new Term(settings.clock, () => this.#renewNow.abort());
     this.holdings = new Holdings(doors, this.term, settings.unreported, (pipeline) => this.#run(pipeline), dealt);
+    this.holdings.noteWait = settings.noteWait;
     this.ended = new Promise((resolve) => onAbort(this.#stop.signal, resolve));
     this.#start(this.#open());
   }

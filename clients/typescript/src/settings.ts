@@ -14,6 +14,19 @@ export interface Logger {
   warn(message: string, details: Record<string, unknown>): void;
 }
 
+/** How long some events took to be stored. */
+export interface Wait {
+  /** That of their shard, block, share or inbox. */
+  readonly name: string;
+  /** How many they were. It is 0 if only a cursor was saved. */
+  readonly events: number;
+  /** From when the client took the first of them until it knew that they were stored. */
+  readonly ms: number;
+}
+
+/** Takes events that are stored, with the `performance.now()` at which the first came. */
+export type NoteWait = (name: string, events: number, since: number) => void;
+
 /** What is left out comes from the same environment variables as for the driftproof command. */
 export interface ClientOptions {
   /** Doors as host:port. With TLS, give three or more. The default is $DRIFTPROOF_ADDR, or else 127.0.0.1:7400. */
@@ -54,6 +67,8 @@ export interface ClientOptions {
   connectTimeoutMs?: number | undefined;
   /** The default is `console`. */
   logger?: Logger | undefined;
+  /** Is told how long each batch of appended or published events took to be stored. It must be quick. */
+  onWait?: ((wait: Wait) => unknown) | undefined;
   /** The clock by which leases are timed, in milliseconds. Replace it only in tests. */
   clock?: Clock | undefined;
 }
@@ -73,6 +88,7 @@ export class Settings {
   readonly connectTimeoutMs: number;
   readonly logger: Logger;
   readonly clock: Clock;
+  readonly noteWait: NoteWait | undefined;
   readonly #key: string;
   readonly #caFile: string;
   readonly #allowCleartextKey: boolean;
@@ -101,6 +117,14 @@ export class Settings {
     this.connectTimeoutMs = checkInteger("connectTimeoutMs", options.connectTimeoutMs ?? 30_000, 1, 2 ** 31 - 1);
     this.logger = options.logger ?? console;
     this.clock = options.clock ?? sleepAwareClock();
+    // The hook runs later, so that nothing which it does or throws can disturb the client.
+    this.noteWait =
+      options.onWait &&
+      ((name, events, since) => {
+        Promise.resolve({ name, events, ms: performance.now() - since })
+          .then(options.onWait)
+          .catch((error: unknown) => this.logger.warn("driftproof: onWait failed", { error }));
+      });
 
     checkName(this.worker);
     if (!/^([a-z0-9][a-z0-9._-]{0,62})?$/.test(this.zone)) {

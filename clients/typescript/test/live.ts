@@ -8,7 +8,7 @@ import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { Transform } from "node:stream";
 import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
-import { Client, type ReadOptions } from "driftproof";
+import { Client, type ReadOptions, type Wait } from "driftproof";
 
 const { DRIFTPROOF_ADDR = "" } = process.env;
 const quiet = { warn() {} };
@@ -284,4 +284,21 @@ test("a shard is released after its handler's failure, though the logger fails t
   let calls = 0;
   await client.work("one", async () => (++calls === 1 ? fail() : stop.abort()), { signal: stop.signal });
   assert.equal(calls, 2);
+});
+
+test("the hook hears of each stored event once, though it throws", async () => {
+  const heard: Record<string, number> = {};
+  const onWait = ({ name, events, ms }: Wait) => {
+    heard[name] = (heard[name] ?? 0) + (ms > 0 && ms < 600_000 ? events : 0);
+    throw new Error("the hook fails");
+  };
+  const client = await Client.connect({ onWait, logger: quiet });
+  const lease = await client.acquire("timed");
+  const producer = await client.producer("timed-inbox");
+  for (let i = 0; i < 50; i++) {
+    await lease.send(["a", "b"]);
+    await producer.send({ subject: "timed", data: "" });
+  }
+  await client.close();
+  assert.deepEqual(heard, { timed: 100, "timed-inbox": 50 });
 });

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
@@ -38,6 +39,8 @@ type Answer struct {
 	Tag     uint64
 	Seq     wire.Seq
 	Count   uint32
+	Events  uint32 // which a block's save can have too
+	MadeAt  clock.Instant
 	Ticket  Ticket
 	Outcome Outcome
 	Err     error // the cause, unless it was stored

@@ -29,6 +29,7 @@ type batch struct {
 	item   []byte // as it is sent, unchanged for good but for sentAsHead
 	seq    wire.Seq
 	tag    uint64
+	madeAt clock.Instant
 	sentAt clock.Instant
 	count  uint32
 	events uint32  // which a save can have too
@@ -109,7 +110,7 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	start := len(ch.bytes)
 	head := wire.AppendTagged(w.mark.AppendTo(ch.bytes), uint32(at), a)
 	ch.bytes = head[:len(head)+int(a.Size)]
-	w.batches[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, events: uint32(a.Events()), heldBy: set}
+	w.batches[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, madeAt: c.now, count: a.Count, events: uint32(a.Events()), heldBy: set}
 	f.pending += w.batches[at].cost()
 
 	l.session.pending++
@@ -131,7 +132,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	at := l.head
 	b := &w.batches[at]
 	c.land(b)
-	a := Answer{Lease: l, Tag: b.tag, Seq: b.seq, Count: b.count, Ticket: Ticket(at), Outcome: outcome, Err: cause}
+	a := Answer{Lease: l, Tag: b.tag, Seq: b.seq, Count: b.count, Events: b.events, MadeAt: b.madeAt, Ticket: Ticket(at), Outcome: outcome, Err: cause}
 	if b.isSave() {
 		if a.Seq = l.stored; outcome == Stored {
 			l.rare.saved++

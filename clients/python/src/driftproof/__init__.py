@@ -28,6 +28,7 @@ from ._producer import Producer
 from ._reads import Event, FeedPage, MarkedEvent, Missed, ShardInfo
 from ._source import Source, SourceInfo, resume_source
 from ._subjects import Message
+from ._waits import Wait
 from ._work import stop_on_signals
 
 __all__ = [
@@ -62,6 +63,7 @@ __all__ = [
     "TrimmedError",
     "UnauthenticatedError",
     "UnavailableError",
+    "Wait",
     "WrongClusterError",
     "resume_source",
     "stop_on_signals",

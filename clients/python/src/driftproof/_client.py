@@ -21,6 +21,7 @@ from ._reads import FeedPage, MarkedEvent, ShardInfo
 from ._session import SessionSettings, Takes, giving_up_if_stalled
 from ._settings import Access, boot_clock, check_name
 from ._subjects import check_subject
+from ._waits import Wait
 from ._work import Handler, Worker
 from .v1 import driftproof_pb2 as pb
 
@@ -48,6 +49,7 @@ class Client:
             the next client with that folder ends its sessions at once. It is off because only you know a folder that
             outlasts the process. Turn it on unless unfenced work goes on after its death. See journal/takeover.md.
         connect_timeout: The seconds after which connecting raises UnavailableError.
+        on_wait: Is told how long each batch of appended or published events took to be stored. It must be quick.
         clock: The clock by which leases are timed, in seconds. Replace it only in tests.
     """
 
@@ -67,6 +69,7 @@ class Client:
         worker: str | None = None,
         identity_dir: str | os.PathLike[str] | None = None,
         connect_timeout: float = 30,
+        on_wait: Callable[[Wait], object] | None = None,
         clock: Callable[[], float] = boot_clock,
     ) -> None:
         if not 1 <= lease <= 3600:
@@ -74,14 +77,15 @@ class Client:
         refuse_keys(addrs=addrs, ca_file=ca_file, cluster=cluster, zone=zone, worker=worker, identity_dir=identity_dir)
         env, key, cluster = variables(os.environ if use_env else {}), key and trim(key), cluster and trim(cluster)
         identity = Identity(identity_dir or env["DRIFTPROOF_IDENTITY_DIR"])
-        self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock, identity)
+        worker = worker or f"{socket.gethostname()}:{os.getpid()}"
+        self._settings = SessionSettings(lease, worker, clock, identity, on_wait=on_wait)
         check_name(self._settings.worker)
         access = Access.resolve(env, addrs, key, ca_file, tls, allow_cleartext_key, cluster, zone)
         self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
         self._connected, self._closing = False, asyncio.Event()
         self._named = Named(self._all_doors, self._settings)
         self._workers: dict[asyncio.Task[None], Worker] = {}
-        self._producers = Producers(self._all_doors, lease, self._settings.unreported)
+        self._producers = Producers(self._all_doors, lease, self._settings.unreported, on_wait)
         self._closed: asyncio.Task[None] | None = None  # until a caller has had its result
 
     async def connect(self) -> Self:

@@ -14,6 +14,7 @@ from ._outbox import EVENT_COST, Outbox
 from ._subjects import MAX_EVENT_BYTES, Data, check_events
 from ._tasks import Signal, Unwithdrawn
 from ._unreported import Report
+from ._waits import teller
 from .v1 import driftproof_pb2 as pb
 
 if TYPE_CHECKING:
@@ -49,6 +50,7 @@ class Lease:
         self.shard, self.token, self.cursor = grant.shard, grant.token, grant.cursor
         self.index = grant.pool_index if grant.pool else None
         self._session, self._outbox = session, Outbox(grant.shard_id, grant.token, grant.next, self._answered)
+        self._outbox.on_stored = teller(session._settings.on_wait, grant.shard)
         self._pipeline, self._block_shards = session.pipeline_for(grant.set), grant.block_shards
         self._slot = grant.slot  # which decides its storage set
         self._cursors = int(bool(grant.cursor))  # how many the stream was given, or is about to be

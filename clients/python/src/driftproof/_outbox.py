@@ -4,9 +4,11 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from time import monotonic
 from typing import cast
 
 from ._subjects import Data, put_events
+from ._waits import Stored
 from .v1 import driftproof_pb2 as pb
 
 # What an event counts for besides its bytes. With it, a joined batch is within both limits on an append.
@@ -25,6 +27,7 @@ class Batch:
     save: int = 0  # its number as a save, which it gets when it is first sent
     mark: int = 0  # the latest erasure that was known when it was first sent, which it thus cannot undo
     sent: bool = False  # from then on it is bound to its numbers, and never changes
+    since: float = 0  # when its first append was made
 
     @property
     def end(self) -> int:
@@ -65,6 +68,7 @@ class Outbox:
         self.waiting: deque[Batch] = deque()
         self.doubted = 0  # the appends after `confirmed`, up to this one, were given up and may be stored
         self.parked, self.answered_in = False, 0  # see Window
+        self.on_stored: Stored | None = None
 
     @property
     def pending(self) -> bool:
@@ -87,7 +91,7 @@ class Outbox:
             last.cursor, last.made = cursor, self.made
             last.size += size
         else:
-            self.waiting.append(Batch(self.next, list(events), shards, cursor, size, self.made))
+            self.waiting.append(Batch(self.next, list(events), shards, cursor, size, self.made, since=monotonic()))
         if shards is None:
             self.next += len(events)
 
@@ -128,6 +132,8 @@ class Outbox:
             batch = queue.popleft()
             self.stored, self.confirmed = batch.end, batch.made
             self.size -= batch.size
+            if self.on_stored:
+                self.on_stored(len(batch.events), batch.since)
         self.answered()
 
     def settle(self, settlement: pb.Settlement) -> None:

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
+from time import monotonic
 
 from ._door import PostponedError
 from ._doors import Doors
@@ -13,6 +15,7 @@ from ._slices import loops_slice
 from ._subjects import Data, check_events, put_events
 from ._tasks import Signal, Tasks, log, now, wait_up_to
 from ._unreported import Report, Unreported, uncompared
+from ._waits import Wait, teller
 from .v1 import driftproof_pb2 as pb
 
 # An event counts for its bytes and _EVENT_COST. With that, a joined call is within both limits on a publish.
@@ -53,7 +56,8 @@ class Producer:
             raise self._cannot_compare()
         self._all, self._inbox, self._turn, self._report = producers, inbox, loops_slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
-        self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
+        self._unsent: deque[tuple[tuple[Data, ...], int, float]] = deque()  # with their size, and when they came
+        self._on_stored = teller(producers.on_wait, inbox)
         self._size, self._joined = 0, _LEAST_JOINED
         self._answered, self._mark = Signal(), found.mark
         self._failure: DriftproofError | None = None
@@ -151,7 +155,7 @@ class Producer:
     def _add(self, events: tuple[Data, ...], size: int) -> int:
         number, self.next = self.next, self.next + len(events)
         if events and not self._failure:
-            self._unsent.append((events, size))
+            self._unsent.append((events, size, monotonic()))
             self._size += size
             if number == self._sent:
                 self._note_busy()
@@ -173,9 +177,9 @@ class Producer:
 
     async def _send_next(self) -> None:
         events: list[Data] = []
-        size, began = 0, now()
+        size, began, since = 0, now(), self._unsent[0][2]
         while self._unsent and (not events or size + self._unsent[0][1] <= self._joined):
-            more, their_size = self._unsent.popleft()
+            more, their_size, _ = self._unsent.popleft()
             events += more
             size += their_size
         most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
@@ -190,6 +194,8 @@ class Producer:
             self.stored = self._sent
         self._all.unreported.note_repeats(self._report, self.id, pending)
         self._size -= size
+        if self._on_stored:
+            self._on_stored(len(events), since)
         self._all.confirmed_at = now()
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
         self._answered.fire()
@@ -234,7 +240,10 @@ class Producer:
 class Producers:
     """The producers of one client."""
 
-    def __init__(self, doors: Doors, lease: float, unreported: Unreported) -> None:
+    def __init__(
+        self, doors: Doors, lease: float, unreported: Unreported, on_wait: Callable[[Wait], object] | None = None
+    ) -> None:
+        self.on_wait = on_wait
         self.doors, self.lease, self.unreported, self.tasks = doors, lease, unreported, Tasks()
         self.busy: set[Producer] = set()  # those with unconfirmed events, or calls that wait
         self.changed, self.confirmed_at = Signal(), 0.0

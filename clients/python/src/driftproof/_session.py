@@ -37,6 +37,7 @@ from ._slices import loops_slice
 from ._tasks import Tasks, log, now, wait_up_to
 from ._term import Term
 from ._unreported import Unreported
+from ._waits import Wait
 from .v1 import driftproof_pb2 as pb
 
 _REVOKED = "the service has ended the lease's token"
@@ -54,6 +55,7 @@ class SessionSettings:
     clock: Callable[[], float]
     identity: Identity = field(default_factory=lambda: Identity(None))
     unreported: Unreported = field(default_factory=Unreported)
+    on_wait: Callable[[Wait], object] | None = None
 
 
 @dataclass(eq=False)

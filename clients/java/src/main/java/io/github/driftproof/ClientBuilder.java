@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -49,6 +50,7 @@ public final class ClientBuilder {
   private String identityDir = "";
   private ThreadFactory handlerThreads = Loop.daemons("driftproof-handler");
   private LongSupplier clock;
+  private Consumer<Wait> onWait;
 
   ClientBuilder() {}
 
@@ -178,6 +180,15 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Sets what is told how long each batch of appended or published events took to be stored. It
+   * runs on the thread that completes futures, and misses some waits if it holds that up for long.
+   */
+  public ClientBuilder onWait(Consumer<Wait> hook) {
+    onWait = Objects.requireNonNull(hook, "hook");
+    return this;
+  }
+
   /** Replaces the environment from which the defaults come. An empty one gives none. */
   public ClientBuilder environment(Map<String, String> variables) {
     env = Map.copyOf(variables);
@@ -218,7 +229,8 @@ public final class ClientBuilder {
               label,
               clock == null ? defaultClock() : clock,
               identity,
-              new Unreported()),
+              new Unreported(),
+              onWait),
           handlerThreads);
     } catch (InterruptedException | RuntimeException failure) {
       loop.close();

@@ -12,6 +12,7 @@ public final class Joined {
   final Outbox outbox;
   final long seq;
   final List<Entry> entries;
+  final long since = System.nanoTime();
   ByteString cursor;
   int size;
   long made;

@@ -30,6 +30,7 @@ public final class Outbox {
   private final Runnable answered;
   private final Deque<Joined> flying = new ArrayDeque<>(2);
   private final Deque<Joined> waiting = new ArrayDeque<>(2);
+  private Stored onStored = (events, since) -> {};
   private long next;
   private long stored;
   private long made;
@@ -47,6 +48,15 @@ public final class Outbox {
     this.stored = next;
     this.ofBlock = ofBlock;
     this.answered = answered;
+  }
+
+  /** Hears of a batch, with the {@code System.nanoTime()} of its first append. */
+  public interface Stored {
+    void accept(int events, long since);
+  }
+
+  public void onStored(Stored listener) {
+    onStored = listener;
   }
 
   /** Checks an append, and returns what it counts for. */
@@ -174,6 +184,7 @@ public final class Outbox {
       stored = batch.end();
       confirmed = batch.made;
       size -= batch.size;
+      onStored.accept(batch.entries.size(), batch.since);
     }
   }
 

@@ -83,6 +83,13 @@ public final class Callbacks implements Executor {
     }
   }
 
+  /** Is for an action that may be left out, and that no thread can be held back for. */
+  public void executeIfRoom(Runnable action) {
+    if (!full) {
+      execute(action);
+    }
+  }
+
   /** Holds back a thread that makes futures faster than the callbacks take them. */
   public void awaitRoom() throws InterruptedException {
     while (full && !breaker.isTripped() && !(Thread.currentThread() instanceof Runner)) {

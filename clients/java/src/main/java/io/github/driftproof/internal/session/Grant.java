@@ -53,6 +53,7 @@ public final class Grant implements Recalls.Recalled {
     this.session = session;
     this.change = change;
     outbox = new Outbox(ref, change.getNext(), change.getBlockShards() > 0, this::answered);
+    outbox.onStored((events, since) -> session.setup.noteWait(change.getShard(), events, since));
     report = session.setup.unreported().newReport();
     outcomes = new Outcomes(outbox, report, outcome -> failure(outbox.stored(), outcome, loss));
     draining = new Draining(loop());

@@ -53,8 +53,9 @@ public final class Publisher {
     }
   }
 
-  private record Batch(List<Entry> entries, int size) {}
+  private record Batch(List<Entry> entries, int size, long since) {}
 
+  private final Setup setup;
   private final Publishers all;
   private final Doors doors;
   private final Loop loop;
@@ -85,6 +86,7 @@ public final class Publisher {
    * has said of the producer.
    */
   Publisher(Setup setup, Publishers all, PublishRequest from, PublishResponse found) {
+    this.setup = setup;
     this.all = all;
     this.from = from;
     midway = from.getNumber() > 1 && from.getNumber() < found.getNext();
@@ -179,7 +181,7 @@ public final class Publisher {
     if (entries.isEmpty()) {
       throw Errors.invalid("a publish needs an event");
     }
-    return new Batch(entries, Checks.events(entries) + EVENT_COST * entries.size());
+    return new Batch(entries, Checks.events(entries) + EVENT_COST * entries.size(), 0);
   }
 
   private void reportFailure() {
@@ -199,7 +201,7 @@ public final class Publisher {
   private long add(Batch batch) {
     long first = next;
     if (failure == null) {
-      unsent.add(batch);
+      unsent.add(new Batch(batch.entries, batch.size, System.nanoTime()));
       size += batch.size;
       next += batch.entries.size();
       if (first == sent) {
@@ -213,12 +215,13 @@ public final class Publisher {
   private Batch join() {
     List<Entry> entries = new ArrayList<>();
     int total = 0;
+    long since = unsent.element().since;
     while (!unsent.isEmpty() && (total == 0 || total + unsent.element().size <= joined)) {
       Batch batch = unsent.remove();
       entries.addAll(batch.entries);
       total += batch.size;
     }
-    return new Batch(entries, total);
+    return new Batch(entries, total, since);
   }
 
   private void sendNext() {
@@ -314,6 +317,7 @@ public final class Publisher {
     stored = uncompared ? stored : sent;
     report.noteRepeats(from.getProducer(), uncompared);
     size -= call.size;
+    setup.noteWait(from.getInbox(), call.entries.size(), call.since);
     all.noteProgress();
     if (!unsent.isEmpty()) {
       sendNext();

@@ -1,8 +1,12 @@
 package io.github.driftproof.internal.session;
 
+import io.github.driftproof.Wait;
 import io.github.driftproof.internal.doors.Doors;
 import io.github.driftproof.internal.identity.Identity;
 import io.github.driftproof.internal.loop.Loop;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** What all sessions of one client share. The lease is in seconds, and the clock in nanoseconds. */
@@ -12,8 +16,25 @@ public record Setup(
     String worker,
     LongSupplier clock,
     Identity identity,
-    Unreported unreported) {
+    Unreported unreported,
+    Consumer<Wait> onWait) {
   public Loop loop() {
     return doors.loop();
+  }
+
+  /** Takes events that are stored, with the {@code System.nanoTime()} at which the first came. */
+  void noteWait(String name, int events, long since) {
+    if (onWait != null) {
+      var wait = new Wait(name, events, Duration.ofNanos(System.nanoTime() - since));
+      loop().callbacks().executeIfRoom(() -> tell(wait));
+    }
+  }
+
+  private void tell(Wait wait) {
+    try {
+      onWait.accept(wait);
+    } catch (RuntimeException failure) {
+      Loop.LOG.log(Level.WARNING, "the hook for waits failed", failure);
+    }
   }
 }
