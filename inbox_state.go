@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -83,11 +84,11 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		if err != nil || len(info.Cursor) == 0 || string(info.Cursor) == gone {
 			return err
 		}
-		var first, last, handled Seq
-		var name string
-		if _, err := fmt.Sscanf(string(info.Cursor), snapshotCursor, &first, &last, &handled, &name); err != nil || first == 0 || last < first || last >= info.Next {
+		latest, ok := inbox.ParseSnapshotCursor(info.Cursor)
+		first, last, handled := Seq(latest.First), Seq(latest.Last), Seq(latest.At.Handled)
+		if !ok || last >= info.Next {
 			return invalid(fmt.Errorf("the cursor %q is not that of a snapshot, so the stream has another use", info.Cursor))
-		} else if " "+name != k.suffix || handled > k.last || first < info.First {
+		} else if latest.At.Suffix != k.suffix || handled > k.last || first < info.First {
 			return nil
 		}
 		data, err := k.readParts(ctx, first, last)

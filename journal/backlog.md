@@ -10,7 +10,7 @@ In a trial pipeline a block had 17,866 events waiting, and its cursor was 51 ms 
 | --- | --- |
 | A setting of the pool | Existing pools lack it, and it could disagree with what the workers do |
 | The clients say so | Four clients and a new command, and those of 0.6.0 would stay invisible |
-| **The blocks' cursors, which already end in a checksum of the inbox's name** | Chosen. It changes no format. A pool is unknown until one of its blocks has handled an event |
+| **The blocks' cursors, which already end in a checksum of the inbox's name** | Chosen. A pool is unknown until one of its blocks has handled an event. It must [remember the checksum through a seek](bugs/seek-makes-a-pool-forget-its-inbox.md) |
 
 A holder can write any cursor, and so name any inbox. The answer therefore goes only to a key that reaches that inbox.
 

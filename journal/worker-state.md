@@ -12,7 +12,7 @@ The same trial loaded a snapshot and replayed the inbox in 2.3 s, with no change
 | Where a snapshot goes | A stream of its own, whose cursor names the latest whole one | With the block's batch, which would be atomic. But a batch has 4 MiB at most, and groups would read it |
 | When that stream is held | Only while a snapshot is written | For the whole grant. A stuck handler would then keep the next holder from starting |
 | Who writes it | The reader, between two pages | The background. That needs a second copy of the state, and a wait for the cursor |
-| Who trims | A size rule | The holder. Its key may not trim, and letting a write key delete is a poor trade |
+| Who trims | A rule, which [spares the latest whole snapshot](bugs/unfinished-snapshots-push-out-the-whole-one.md) | The holder. Its key may not trim, and letting a write key delete is a poor trade |
 | An event that the state refuses in a replay | It is left out, since only a seek can have passed it | A list of seeks, which the service does not keep |
 
 A snapshot is a function of the inbox's first so many events. So any holder's is right, as long as the stored cursor has reached it, and the fence is needed only to keep an old one from replacing a newer.

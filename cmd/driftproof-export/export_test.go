@@ -365,3 +365,20 @@ func TestTheGroupSavesNoPositionPastTheEventsOfAnOpenFile(t *testing.T) {
 	r.start(copying.Args[1 : len(copying.Args)-1]...)
 	await(t, "the group has passed the closed files", func() bool { return !needed() })
 }
+
+func TestAShareWhoseFilesCannotBeWrittenCountsAsFailing(t *testing.T) {
+	r, dir := newTrial(t), t.TempDir()
+	admin := r.cluster.Client().Admin()
+	for share := range shares { // the first file can be neither made nor found
+		name := filepath.Join(dir, (&series{share: share}).nextName())
+		check(t, os.MkdirAll(filepath.Dir(name), 0o700))
+		check(t, os.Symlink("nowhere", name))
+	}
+	r.start("parquet", "out", dir, "--file-age=150ms")
+	await(t, "the group shows the failures", func() bool {
+		r.grow(1)
+		group, err := admin.Pool(t.Context(), "out")
+		check(t, err)
+		return group.Failing > 0 && group.Lag > 3*time.Second
+	})
+}

@@ -68,15 +68,20 @@ type pageOrError struct {
 // pages reads in the background, since a file must close on time though no page comes.
 func (e *shareExport) pages(ctx context.Context) <-chan pageOrError {
 	pages, from := make(chan pageOrError), e.files.latest.Position
-	e.filed.Store(&filed{position: from})
+	e.filed.Store(new(filed))
 	go func() {
 		defer close(pages)
-		var handed int64
+		var handed, saved int64
 		durable := func(reached []byte) []byte {
-			if f := e.filed.Load(); f.events < handed {
-				return f.position
+			f := e.filed.Load()
+			if f.events == handed {
+				saved = handed
+				return reached
+			} else if f.events == saved { // to save again would count as progress, and hide a share that keeps failing
+				return nil
 			}
-			return reached
+			saved = f.events
+			return f.position
 		}
 		for page, err := range e.share.PagesFrom(from, driftproof.PageOptions{Durable: durable}) {
 			handed += int64(len(page.Events))
@@ -116,7 +121,6 @@ func (e *shareExport) add(page driftproof.FeedPage) (err error) {
 		due := make(chan struct{})
 		e.due = due
 		system.AfterFunc(e.FileAge, func() { close(due) })
-		e.progress.unwritten.Store(e, system.Now())
 	}
 	return e.open.add(page)
 }
@@ -140,6 +144,5 @@ func (e *shareExport) discard() {
 	if e.open != nil {
 		e.open.close()
 		e.open, e.due = nil, nil
-		e.progress.unwritten.Delete(e)
 	}
 }

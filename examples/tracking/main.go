@@ -1,7 +1,8 @@
-// Tracking is a parcel-tracking system that needs no server but Driftproof. docs/guide/inboxes.md explains it.
+// Tracking is a parcel-tracking system that needs no server but Driftproof. docs/guide/inboxes.md explains it, and demo.sh runs it through faults.
 //
 //	driftproof inbox create arrivals --partitions 4
 //	driftproof pool create depots --shards 64 --partitions 4
+//	driftproof retention set arrivals/ --prefix --max-age 2d
 //	driftproof retention set depot-state/ --prefix --max-bytes 1GiB
 //	tracking work &
 //	tracking serve 127.0.0.1:8080 &

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"hash/fnv"
 	"regexp"
 	"strconv"
@@ -34,23 +35,41 @@ func ParseCursor(text []byte) (Cursor, bool) {
 	return Cursor{handled, fields[2]}, true
 }
 
-// SuffixOf returns the suffix that names an inbox, by a checksum.
-func SuffixOf(inbox string) string {
+// SumOf returns the checksum by which cursors name an inbox.
+func SumOf(inbox string) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(inbox))
-	return " " + strconv.FormatUint(hash.Sum64(), 16)
+	return hash.Sum64()
 }
+
+// SuffixOf returns the suffix that names an inbox.
+func SuffixOf(inbox string) string { return " " + strconv.FormatUint(SumOf(inbox), 16) }
 
 // Names reports whether the cursor says which inbox it belongs to.
 func (c Cursor) Names() bool { return len(c.Suffix) > 1 }
 
-var snapshotForm = regexp.MustCompile(`^[0-9]+ [0-9]+ ([0-9]+ [0-9a-f]+)$`)
+// Sum returns the checksum of that inbox's name, or 0.
+func (c Cursor) Sum() uint64 {
+	sum, _ := strconv.ParseUint(strings.TrimPrefix(c.Suffix, " "), 16, 64) // a sum that is too long names no inbox
+	return sum
+}
 
-// ParseSnapshotCursor returns where a worker's state stands, if the cursor is that of a stream of its snapshots. Such a one has the numbers of
-// the latest snapshot's first and last part, and then the block's cursor.
-func ParseSnapshotCursor(text []byte) (Cursor, bool) {
-	if fields := snapshotForm.FindSubmatch(text); fields != nil {
-		return ParseCursor(fields[1])
+// Snapshot is the latest whole one of a worker's state.
+type Snapshot struct {
+	// First and Last are the numbers of its parts, and At is the block's cursor that the state stands at.
+	First, Last uint64
+	At          Cursor
+}
+
+// ParseSnapshotCursor reports whether a cursor is that of a stream of snapshots, which has the three with a space between each.
+// It is quick to refuse others.
+func ParseSnapshotCursor(text []byte) (s Snapshot, ok bool) {
+	if bytes.Count(text, []byte(" ")) != 3 {
+		return s, false
 	}
-	return Cursor{}, false
+	fields := strings.SplitN(string(text), " ", 3)
+	first, badFirst := strconv.ParseUint(fields[0], 10, 63)
+	last, badLast := strconv.ParseUint(fields[1], 10, 63)
+	at, _ := ParseCursor([]byte(fields[2]))
+	return Snapshot{first, last, at}, badFirst == nil && badLast == nil && 0 < first && first <= last && at.Names()
 }

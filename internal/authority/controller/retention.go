@@ -260,7 +260,8 @@ func (s *sweep) submit(found *pb.TrimMany) error {
 	for s.ctx.Err() == nil {
 		var trims *pb.TrimMany
 		if _, err := s.server.ViewAs(s.leading, func(m *state.Machine) error {
-			if trims = s.stillDue(m, found); !s.ofSizes {
+			trims = s.stillDue(m, found)
+			if spareSnapshots(m, trims); !s.ofSizes {
 				s.overdue.take(m, s.retention, trims)
 			}
 			return nil

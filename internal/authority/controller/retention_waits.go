@@ -53,6 +53,16 @@ func (s *sweep) checkGroupsAhead() error {
 	return nil
 }
 
+// spareSnapshots keeps the latest whole snapshot of each worker's state. Unfinished ones could push it past any size limit.
+func spareSnapshots(m *state.Machine, due *pb.TrimMany) {
+	due.Before = slices.Clone(due.Before)
+	for i, id := range due.ShardIds {
+		if latest, of := m.LatestSnapshot(wire.ShardID(id)); of != "" {
+			due.Before[i] = min(due.Before[i], latest.First)
+		}
+	}
+}
+
 // overdue has the trims of inboxes that are due by age. Each new leader's first sweep finds them again, and so does that of new rules.
 type overdue struct {
 	mu    sync.Mutex

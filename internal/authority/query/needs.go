@@ -77,14 +77,11 @@ func PoolsNeeds(view Viewer, name string) (needs []Need, err error) {
 // snapshots from others, so this looks at every shard.
 func StatesNeeds(view Viewer, name string) (needs []Need, err error) {
 	const shardsAtOnce = 4096
-	suffix := inbox.SuffixOf(name)
-	for id, more, ending := wire.ShardID(0), true, []byte(suffix); more && err == nil; {
+	for id, more := wire.ShardID(0), true; more && err == nil; {
 		_, err = view(func(m *state.Machine) error {
 			for end := min(int(id)+shardsAtOnce, m.Shards()); int(id) < end; id++ {
-				if cursor := m.Cursor(id); !bytes.HasSuffix(cursor, ending) || bytes.Count(cursor, ending[:1]) == 1 {
-					continue
-				} else if c, ok := inbox.ParseSnapshotCursor(cursor); ok {
-					needs = withSnapshot(needs, m, name, string(m.AppendName(nil, id)), c)
+				if latest, of := m.LatestSnapshot(id); of == name {
+					needs = withSnapshot(needs, m, name, string(m.AppendName(nil, id)), latest.At)
 				}
 			}
 			more = int(id) < m.Shards()
@@ -161,10 +158,13 @@ func (a Call) unreadBy(info *pb.ShardInfo, before wire.Seq) (described []string,
 	var groups []string
 	var inboxName string
 	var partition int
+	var snapshot bool // the trim would take a part of a state's latest
 	if _, err := a.server.View(func(m *state.Machine) error {
 		if id, ok := m.Lookup(info.GetShard()); ok {
 			s = streamOf(m, id)
 			inboxName, partition = m.InboxOf(id)
+			latest, of := m.LatestSnapshot(id)
+			snapshot = of != "" && wire.Seq(latest.First) < before
 			groups, _ = m.Readers()
 			groups = slices.DeleteFunc(groups, func(name string) bool {
 				g := m.GroupNamed(name)
@@ -177,6 +177,9 @@ func (a Call) unreadBy(info *pb.ShardInfo, before wire.Seq) (described []string,
 	}
 	before = min(before, s.end)
 	readers, err := a.groupsBefore(s, before, groups)
+	if snapshot {
+		readers = append(readers, Reader{AState, info.GetShard()})
+	}
 	for _, needsOf := range []func(Viewer, string) ([]Need, error){PoolsNeeds, StatesNeeds} {
 		var needs []Need
 		if inboxName != "" && err == nil {

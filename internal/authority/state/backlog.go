@@ -4,6 +4,7 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // Only the blocks' cursors say that a pool reads an inbox. So a pool counts as its reader once a block has handled an event.
@@ -16,14 +17,54 @@ func (m *Machine) InboxReadBy(pool string) string {
 	}
 	for block := range min(p.inner.size, maxBlock) {
 		if c, _ := inbox.ParseCursor(m.Cursor(p.inner.id(block))); c.Names() {
-			for _, name := range m.Inboxes() {
-				if inbox.SuffixOf(name) == c.Suffix {
-					return name
-				}
+			if name := m.inboxSummed(c.Sum()); name != "" {
+				return name
 			}
 		}
 	}
+	return m.inboxSummed(p.soughtInbox)
+}
+
+func (ps *poolTable) inboxSummed(sum uint64) string {
+	for _, p := range ps.pools {
+		if p.inbox != nil && inbox.SumOf(p.name) == sum {
+			return p.name
+		}
+	}
 	return ""
+}
+
+// noteSoughtInbox comes before a seek replaces a shard's cursor.
+func (m *Machine) noteSoughtInbox(id wire.ShardID) {
+	p, _ := m.blockAt(id)
+	if c, _ := inbox.ParseCursor(m.Cursor(id)); m.has(soughtInboxes) && p != nil && c.Names() {
+		p.soughtInbox = c.Sum()
+	}
+}
+
+func (m *Machine) appendSoughtInboxes(b []byte) []byte {
+	for _, p := range m.pools {
+		if p.inner != nil {
+			b = varint.Append(b, p.soughtInbox)
+		}
+	}
+	return b
+}
+
+func (m *Machine) readSoughtInboxes(d *decoder) {
+	for _, p := range m.pools {
+		if p.inner != nil {
+			p.soughtInbox = d.any()
+		}
+	}
+}
+
+// LatestSnapshot returns what a stream's cursor says, if the stream has the snapshots of the state of a worker that reads an inbox.
+func (m *Machine) LatestSnapshot(id wire.ShardID) (s inbox.Snapshot, ofInbox string) {
+	if s, ok := inbox.ParseSnapshotCursor(m.Cursor(id)); ok {
+		return s, m.inboxSummed(s.At.Sum())
+	}
+	return s, ""
 }
 
 // Inboxes returns their names.

@@ -57,6 +57,8 @@ type pool struct {
 	adoptedToken wire.Token
 	// cursorTimes has the service time at which each partition's cursor was last stored. See progress.go.
 	cursorTimes []time.Duration
+	// soughtInbox is the checksum of the inbox that the last cursor named which a seek has replaced, or 0. See backlog.go.
+	soughtInbox uint64
 	inbox       *inboxState // nil unless it is an inbox
 	group       *Group      // nil unless it is a consumer group
 	// Of a pool with partitions, the inner one has the state. The first toRecall blocks have yet to hear of a pause.

@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -70,6 +71,19 @@ func TestASeekOutdatesTheTrimsOnTheirWayIfARuleWaits(t *testing.T) {
 		r.must(&pb.SeekRequest{Name: "g", To: &pb.SeekRequest_Start{Start: &pb.Done{}}})
 		if failure := r.do(request(trims))[0].GetError(); (failure.GetCode() == pb.Code_CODE_SUPERSEDED) != (!rule.Strict || rule.WaitFor != nil) {
 			t.Errorf("under %v, trims from before a seek gave %v", rule, failure)
+		}
+	}
+}
+
+func TestAPoolStillReadsItsInboxAfterASeek(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V7)
+	r.must(&pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}})
+	r.must(&pb.PoolSpec{Name: "p", Shards: 1, Partitions: 1})
+	for _, step := range []struct{ cursor, reads string }{{"5", ""}, {"5" + inbox.SuffixOf("in"), "in"}, {"3+", "in"}, {"2", "in"}} {
+		r.must(&pb.SeekRequest{Name: "p/block/0", To: &pb.SeekRequest_Cursor{Cursor: []byte(step.cursor)}})
+		if r.m = reload(t, snapshotOf(r.m)); r.m.InboxReadBy("p") != step.reads {
+			t.Errorf("at the cursor %q, the pool reads %q", step.cursor, r.m.InboxReadBy("p"))
 		}
 	}
 }

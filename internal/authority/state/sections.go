@@ -25,6 +25,7 @@ var sections = []struct {
 	{version.V7, (*Machine).appendGroupMoves, (*Machine).readGroupMoves},
 	{version.V7, (*Machine).appendLastPublishes, (*Machine).readLastPublishes},
 	{version.V7, (*Machine).appendRefiling, (*Machine).readRefiling},
+	{version.V7, (*Machine).appendSoughtInboxes, (*Machine).readSoughtInboxes},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -63,6 +63,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		if m.live(m.shard(id)) { // or its next save would undo this
 			m.revoke(m.holdingOf(id), id)
 		}
+		m.noteSoughtInbox(id)
 		sh := m.editShard(id)
 		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
 		m.cursors.set(sh, cursor)

@@ -65,6 +65,7 @@ const (
 	// Of inboxes.
 	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
 	lastPublishes   applyRule = version.V7 // an inbox remembers where each producer's last publish began
+	soughtInboxes   applyRule = version.V7 // a pool remembers which inbox it reads when a seek replaces the cursors that said so
 	doubtedRepeats  applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
 	summedPublishes applyRule = version.V7 // every publish names its epoch, so every producer that goes on has a running checksum
 

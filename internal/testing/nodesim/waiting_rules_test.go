@@ -221,3 +221,25 @@ func TestABacklogKeepsItsAgeThroughARestart(t *testing.T) {
 		w.assert(err == nil && pool.Backlog.Events == 10 && pool.Backlog.Age > 18*time.Second, "the backlog is %+v: %v", pool.Backlog, err)
 	})
 }
+
+func TestNoRuleTakesTheLatestWholeSnapshot(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		ctx := context.Background()
+		p, c := w.newClient("reader")
+		l := w.newPipeline(c)
+		w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: "state/", IsPrefix: true, MaxBytes: 10, MaxAge: time.Second}), "setting the rule")
+		l.publish(c, 10)
+		l.finish()
+		for i := range 2 { // as by workers that die in the middle of a snapshot
+			store, err := c.Acquire(ctx, fmt.Sprint("state/", i))
+			w.must(err, "acquiring")
+			_, err = store.Append(store.Cursor(), []byte("an unfinished part"), []byte("and another"))
+			w.must(errors.Join(err, store.Release(ctx)), "appending")
+		}
+		p.rest(ctx, 5*time.Second)
+		kept, stored := l.bounds("state")
+		w.assert(kept == 2*3 && stored > kept, "%d of %d parts are kept", kept, stored)
+		l.publish(c, 10)
+		l.finish()
+	})
+}
