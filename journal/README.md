@@ -58,6 +58,7 @@ The last column marks each entry whose design has been replaced since.
 | [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
 | [backlog](backlog.md) | How far a block is behind its inbox, with no new format | |
 | [retention-waits](retention-waits.md) | Age limits that wait for pools, snapshots and groups, and how the status finds a reader that was passed | |
+| [slow-appends](slow-appends.md) | A slow append's stages, reads for each key, and the clients' hook | |
 | [worker-state](worker-state.md) | Snapshots of a block's state, with no change to the servers | |
 | [admission](admission.md) | New workers wait once renewals fill the nodes, and a leader that is only busy stays | |
 | [export](export.md) | Copying a group to Kafka, and to Parquet files exactly once | |

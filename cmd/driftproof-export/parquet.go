@@ -73,15 +73,16 @@ func (e *shareExport) pages(ctx context.Context) <-chan pageOrError {
 		defer close(pages)
 		var handed, saved int64
 		durable := func(reached []byte) []byte {
-			f := e.filed.Load()
-			if f.events == handed {
+			switch f := e.filed.Load(); f.events {
+			case handed:
 				saved = handed
 				return reached
-			} else if f.events == saved { // to save again would count as progress, and hide a share that keeps failing
+			case saved: // to save again would count as progress, and hide a share that keeps failing
 				return nil
+			default:
+				saved = f.events
+				return f.position
 			}
-			saved = f.events
-			return f.position
 		}
 		for page, err := range e.share.PagesFrom(from, driftproof.PageOptions{Durable: durable}) {
 			handed += int64(len(page.Events))

@@ -17,7 +17,7 @@ import (
 // counter is a worker's state. Its items say how many events it has had, so one that is lost or counted twice shows.
 type counter struct{ shard, n int }
 
-func (c *counter) Handle(e driftproof.Event) ([]driftproof.Item, error) {
+func (c *counter) Handle(driftproof.Event) ([]driftproof.Item, error) {
 	c.n++
 	return []driftproof.Item{{Shard: c.shard, Data: fmt.Append(nil, c.n)}}, nil
 }
