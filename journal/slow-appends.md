@@ -16,7 +16,3 @@ Two servers were paused for 1.5 s, and no client logged a line. Six busy readers
 | A client's hook | Hears of each stored batch, once the client's lock is free | A wrapper around each call, which misses `send`, and so most of a busy worker's appends |
 
 A door does not see the time before it has read an append. So a paused door, or a slow network to it, shows only in the hook.
-
-## Cost
-
-COST

@@ -262,11 +262,12 @@ func (p *pager) inRunOrder(l *layout) error {
 			return err
 		}
 		p.work, p.archived = p.work+runWork, p.archived || ss.list[i].run.Archived
+		start, end := timesReached(c.Header)
 		if parts = append(parts, p.seekIn(c.Spans)); i == 0 {
-			p.at.Milli = max(p.at.Milli, c.StartMilli)
+			p.at.Milli = max(p.at.Milli, start)
 		}
 		if c.Through <= p.at.Through {
-			endMilli = c.EndMilli
+			endMilli = max(endMilli, end)
 		}
 	}
 	spans := run.MergeSparse(parts...)
@@ -281,6 +282,18 @@ func (p *pager) inRunOrder(l *layout) error {
 		p.pass(p.at.Through, endMilli)
 	}
 	return spans.Err()
+}
+
+// timesReached returns service times that a feed has reached at a run's start and end. Retention relies on their not being too late.
+// A run that stands in for a lost one is at the top level, and has the time of its making for its end, or for both.
+func timesReached(h run.Header) (start, end int64) {
+	switch {
+	case h.Level != catalog.TopLevel:
+		return h.StartMilli, h.EndMilli
+	case h.StartMilli == h.EndMilli:
+		return 0, 0
+	}
+	return h.StartMilli, h.StartMilli
 }
 
 // awaitRun gives this node a moment to get the run in which another node left the reader. Without that run, it sorts the window for each page.
