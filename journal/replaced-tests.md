@@ -685,14 +685,14 @@ A second reader checked the changes in `server`, and found them as strict.
 | Test | Now |
 | --- | --- |
 | `TestKnownBugADamagedIndexThatAllNodesHaveEvictedCostsItsWholeObject` | `TestADamagedIndexThatAllNodesHaveEvictedCostsNoEvent`, with the same bit and one in the footer |
-| `TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement` | `TestALostObjectWithAnEvictedIndexHoldsUpNoReplacement`. `TestKnownBugALostObjectWithNoIndexHoldsUpAReplacement` loses the copy too |
+| `TestKnownBugARecentLostObjectWithNoIndexHoldsUpAReplacement` | `TestALostObjectWithAnEvictedIndexHoldsUpNoReplacement`. `TestALostObjectWithNoIndexHoldsUpNoReplacement`, which was an expected failure too, loses the copy too |
 | The two tests of a lost object of which no node, or one, has the index | They delete the copy too, so that they still reach the rules for no index |
 | `TestANewDiskTakesTheOldArchivedRunsFromTheLedger` | It has the copies written first. `TestAnIndexStaysOnTheDiskUntilTheArchiveHasItTwice` has a new disk without them |
 | nodesim, when it puts the archive back | It also removes the copies of the indexes of the objects that it removes. Its checks after an erasure and a move cover the copies |
 
 ## The copies that an erasure removes
 
-Nobody but the author of the change has checked it.
+An independent reader found the first change less strict: it passed when an erasure skipped an object. The test now has that reader's further check, that no object keeps an erased event.
 
 | Test | Now |
 | --- | --- |

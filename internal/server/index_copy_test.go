@@ -65,6 +65,17 @@ func TestNoLossIsListedForADamagedIndexThatNoReadHasMet(t *testing.T) {
 	c.readBack()
 }
 
+func TestAMoveTakesAnObjectWhoseDamagedIndexNoReadHasMet(t *testing.T) {
+	c, from, _, _ := startWithSettledArchive(t)
+	c.evictEverywhere()
+	c.flipBit(slices.DeleteFunc(c.objectsAt(from), func(name string) bool { return strings.Contains(name, "-0e-") })[1], firstPage)
+	to := t.TempDir()
+	c.until("the move begins", func() bool { _, err := c.client.Admin().MoveArchive(c.ctx, to); return err == nil })
+	c.check(c.client.Admin().Erase(c.ctx))
+	c.until("the move has ended", func() bool { return len(c.archive().Left) == 0 })
+	c.readBack()
+}
+
 func TestAVerificationMendsTheCopyOfAnIndex(t *testing.T) {
 	dir := t.TempDir()
 	c, objects := withEvictedIndexes(t, newBucket(t, dir), 3)
@@ -110,4 +121,30 @@ func TestAMoveTakesTheCopiesOfIndexesAlongAndAnErasureRemovesThem(t *testing.T) 
 	if rewritten == 0 {
 		t.Error("the erasure has rewritten no object")
 	}
+	for _, name := range c.objectsAt(to) {
+		if c.hasEventOf(streamName(0), name) {
+			t.Errorf("%s has erased events, and so its copy tells of them", name)
+		}
+	}
+}
+
+func (c *historyCluster) hasEventOf(stream, object string) bool {
+	data, err := os.ReadFile(object)
+	c.check(err)
+	info, _ := run.Identify(data)
+	index, err := run.Open(info, bytes.NewReader(data))
+	c.check(err)
+	spans := index.Seek(bytes.NewReader(data), 0, 0)
+	defer spans.Close()
+	for spans.Next() {
+		if spans.Span().Trimmed {
+			continue
+		}
+		events, err := spans.Events()
+		if c.check(err); bytes.HasPrefix(events[0].Data, []byte(stream)) {
+			return true
+		}
+	}
+	c.check(spans.Err())
+	return false
 }

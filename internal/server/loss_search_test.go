@@ -66,7 +66,7 @@ func startWithSettledArchive(t *testing.T) (c *historyCluster, address, copied s
 	return c, address, copied, store
 }
 
-// eraseFirstStream has every object rewritten under another name.
+// eraseFirstStream has each object with an event of that stream rewritten under another name.
 func (c *historyCluster) eraseFirstStream() {
 	_, err := c.client.Admin().Trim(c.ctx, streamName(0), c.leases[0].Next())
 	c.check(errors.Join(err, c.client.Admin().Erase(c.ctx)))

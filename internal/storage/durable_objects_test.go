@@ -197,14 +197,13 @@ func TestTheCollectorLooksForTheSuccessorBeforeEachDeletion(t *testing.T) {
 	must(t, err)
 
 	var deleted []string
-	loseSuccessor := func(_ context.Context, request, name string) error {
+	bucket.before.Store(new(func(_ context.Context, request, name string) error {
 		if request == "delete" && slices.ContainsFunc(parts, func(part catalog.Run) bool { return n.archiver.ObjectName(part.Info) == name }) {
 			deleted = append(deleted, name)
 			_ = objects.Remove(n.archiver.ObjectName(merged))
 		}
 		return nil
-	}
-	bucket.before.Store(&loseSuccessor)
+	}))
 	if _ = n.tryArchive(r, true); len(deleted) != 1 {
 		t.Errorf("the successor was lost during the first deletion, and the collector deleted %v", deleted)
 	}

@@ -27,6 +27,8 @@ func (s *set) export(ctx context.Context, tip Tip, through uint64, first firstKe
 			var ok bool
 			if r, ok = l.runs.Next(at); !ok {
 				return errMissing(at + 1)
+			} else if err := s.archiver.RestoreIfDamaged(ctx, r); err != nil { // what has been sent cannot be taken back for another try
+				return err
 			}
 			h, err = s.hold(ctx, r)
 			return err

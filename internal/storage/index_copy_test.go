@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -34,9 +35,7 @@ func refuseIndexCopies(name string) error {
 	return nil
 }
 
-// No read is tried twice here, so none may fail.
-func TestADamagedEvictedIndexIsReadAround(t *testing.T) {
-	t.Parallel()
+func withDamagedEvictedIndexes(t *testing.T) *oldSet {
 	o := newOldSet(t, 2, 1000)
 	o.awaitLocators()
 	o.shut()
@@ -50,7 +49,23 @@ func TestADamagedEvictedIndexIsReadAround(t *testing.T) {
 	}
 	o.open()
 	o.apply()
-	o.checkAll()
+	return o
+}
+
+// No read is tried twice here, so none may fail.
+func TestADamagedEvictedIndexIsReadAround(t *testing.T) {
+	t.Parallel()
+	withDamagedEvictedIndexes(t).checkAll()
+}
+
+func TestADamagedEvictedIndexFailsNoExport(t *testing.T) {
+	t.Parallel()
+	o := withDamagedEvictedIndexes(t)
+	o.seal()
+	must(t, o.call().Export(t.Context(), Tip{Index: 1}, o.history.at(o.sealed), o.history.first, func(write func(io.Writer) (run.Info, error)) error {
+		_, err := write(io.Discard)
+		return err
+	}))
 }
 
 func TestAnIndexStaysOnTheDiskUntilTheArchiveHasItTwice(t *testing.T) {

@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"context"
+	"errors"
+
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -39,13 +42,40 @@ func (p *pager) openSource(l *layout, ss *sources, i int) (run.Contents, error) 
 		if len(p.small.next) > 0 && p.small.next[0].run == r {
 			a := p.small.next[0]
 			p.small.next = p.small.next[1:]
-			if _, err := p.small.await(p.ctx, a, false); err != nil {
-				return run.Contents{}, err
-			}
-			return run.Contents{Header: a.index.Header(), Spans: runCursor{FileCursor: a.seek(shard, seq)}}, nil
+			return p.openSmall(a, shard, seq)
 		}
 	}
 	return p.open(p.ctx, ss, i, shard, seq)
+}
+
+// openSmall waits for the archive only once the feed needs a byte that the node lacks.
+func (p *pager) openSmall(a *ahead, shard wire.ShardID, seq wire.Seq) (run.Contents, error) {
+	object := &awaited{ctx: p.ctx, batch: p.small.batch, ahead: a}
+	h, err := p.holdNearby(p.ctx, a.run)
+	if errors.Is(err, catalog.ErrNoIndex) {
+		h, err = p.catalog.HoldWith(a.run, object)
+	}
+	if err != nil {
+		return run.Contents{}, err
+	}
+	return run.Contents{Header: h.Header(), Spans: runCursor{FileCursor: p.indexOf(p.ctx, h, object).Seek(object, shard, seq), handle: h}}, nil
+}
+
+// awaited reads an object that is being fetched.
+type awaited struct {
+	ctx   context.Context
+	batch *batch
+	ahead *ahead
+	came  bool
+}
+
+func (o *awaited) ReadAt(b []byte, offset int64) (_ int, err error) {
+	if !o.came {
+		if o.came, err = o.batch.await(o.ctx, o.ahead, false); err != nil {
+			return 0, err
+		}
+	}
+	return o.ahead.ReadAt(b, offset)
 }
 
 func (p *pager) fetchSmall(runs catalog.Runs) {
@@ -64,7 +94,7 @@ func (p *pager) fetchSmall(runs catalog.Runs) {
 			p.small.next = append(p.small.next, b.start(r, func(a *ahead) error {
 				a.object = p.archiver.Object(b.ctx, r.Info, true) // whose cache serves a group's other shares too
 				a.fetch([]byteRange{{0, r.Bytes}})
-				return b.useHandle(a, &a.recording)
+				return nil
 			}, func(*ahead, int) ([]byteRange, int) { return nil, 0 }))
 		}
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"io/fs"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,5 +87,34 @@ func TestAPlaceThatIsSlowOrCannotBeListedIsNotOutOfReach(t *testing.T) {
 		if n.node.archive.CheckOutOfReach(t.Context(), sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places), archiver.CountingObjects(0, n.archived)) == nil {
 			t.Errorf("a place that %s could be forgotten with its objects", name)
 		}
+	}
+}
+
+func TestAFeedThatNeedsNoArchivedEventDoesNotWaitForTheArchive(t *testing.T) {
+	t.Parallel()
+	bucket := &troubled{Bucket: archive.Folder{FS: newMem(9)}}
+	n := setWith(t, newHistory(1, 40), bucket)[0]
+	must(t, n.tryArchive(new(record), true))
+	late := wire.ShardID(len(n.history.streams))
+	n.history.streams = append(n.history.streams, newHistory(1, 1).streams...)
+	n.history.bundle(1, func() (wire.ShardID, [][]byte) { return late, [][]byte{[]byte("first")} })
+	n.apply()
+	n.node.archive.Forget()
+	bucket.before.Store(new(func(ctx context.Context, _, name string) error {
+		if strings.HasSuffix(name, ".run") {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var got sought
+	for q := (PageQuery{Goal: n.applied.Load(), Ranges: []wire.ShardID{late, late + 1}}); q.From.GetAfter() < q.Goal; {
+		var err error
+		q.From, err = n.call().Page(ctx, n.latest(), q, &got)
+		must(t, err)
+	}
+	if len(got.events) != 1 {
+		t.Errorf("it gave %d events", len(got.events))
 	}
 }

@@ -1065,6 +1065,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **A case was left out**
 
+- [A move and a backup did not use the second copy of an index](move-and-backup-ignore-the-copy-of-an-index.md)
 - [`archive forget` gave up a damaged object whose commit was lost](archive-forget-gives-up-a-damaged-uncommitted-object.md)
 - [In a recovery, `archive forget` gave up an address that had the last copy](archive-forget-misses-an-object-that-the-log-has-lost.md)
 - [A move from a read-only share copied nothing](move-from-a-read-only-share-copies-nothing.md)
@@ -1094,6 +1095,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **One thing waited for another**
 
+- [A feed waited for archived runs that it did not need](feed-waits-for-archived-runs-that-it-does-not-need.md)
 - [An archive that took no upload could not be freed](archive-that-takes-no-upload-cannot-be-freed.md)
 - [Trims freed nothing once the archive and the disks were both full](full-archive-and-full-disks-stay-full.md)
 - [A full archive blocked every erasure](full-archive-blocks-every-erasure.md)

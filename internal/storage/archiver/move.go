@@ -85,7 +85,7 @@ func (p *Places) moveUnlisted(ctx context.Context, from, to place, committed []s
 	if !from.IsFolder() { // whose answer by name is that of its listing
 		wanted = slices.Clone(committed)
 		for _, name := range committed {
-			wanted = append(wanted, strings.TrimSuffix(name, path.Ext(name))+IndexCopyExt)
+			wanted = append(wanted, indexCopyOf(name))
 		}
 	}
 	for _, name := range lacking(wanted, arrived) {
@@ -184,14 +184,20 @@ func (p *Places) moveObject(ctx context.Context, from, to place, name string) er
 func (p *Places) copyObject(ctx context.Context, from, to place, name string, info run.Info) error {
 	err := to.verify(ctx, name, info)
 	if errors.Is(err, fs.ErrNotExist) || IsDamage(err) {
-		if err := from.verify(ctx, name, info); IsDamage(err) {
+		source := from.Reader(ctx, name, info.Bytes, true)
+		if err = from.verify(ctx, name, info); IsDamage(err) {
+			if index := from.indexThatMends(ctx, to, name, info); index != nil {
+				source, err = io.NewSectionReader(index.After(source), 0, info.Bytes), nil
+			}
+		}
+		if IsDamage(err) {
 			return fmt.Errorf("%w: %w. Put a sound copy there, or else leave it there and run `driftproof set accept-loss`, which saves its sound events. "+
 				"Delete it only if it outlasts that, and the status names no other problem", errUnmovable, err)
 		} else if err != nil {
 			return fmt.Errorf("%w: %w. If that lasts, put a copy there, even one with zeros for the bytes that cannot be read", errUnmovable, err)
 		}
 		from.Forget() // the bytes are read once the upload shows, so it fails if another move and an erasure have ended meanwhile
-		if err = p.send(ctx, to, name, from.Reader(ctx, name, info.Bytes, true)); err == nil {
+		if err = p.send(ctx, to, name, source); err == nil {
 			err = to.verify(ctx, name, info)
 		}
 	}
@@ -199,6 +205,20 @@ func (p *Places) copyObject(ctx context.Context, from, to place, name string, in
 		return err
 	}
 	return p.checkArrived(ctx, to, name)
+}
+
+// indexThatMends returns the second copy of a damaged object's index, if all the blocks are sound. That copy may have moved already.
+func (p place) indexThatMends(ctx context.Context, to place, name string, info run.Info) *run.Reader {
+	for _, at := range []place{to, p} {
+		if index, err := at.indexCopy(ctx, indexCopyOf(name), info); err == nil && index.Verify(ctx, p.bulk(ctx, name, info)) == nil {
+			return index
+		}
+	}
+	return nil
+}
+
+func indexCopyOf(object string) string {
+	return strings.TrimSuffix(object, path.Ext(object)) + IndexCopyExt
 }
 
 // checkArrived fails unless an open place lists an object, and has synced it.
@@ -216,9 +236,13 @@ func (p *Places) send(ctx context.Context, to place, name string, data *io.Secti
 	return to.put(ctx, p.cfg.Clock, name, data, openName(to.ArchivePlace), to.checkOpen)
 }
 
+func (p place) bulk(ctx context.Context, name string, info run.Info) io.ReaderAt {
+	return archive.Bulk(ctx, info.Bytes, func(ctx context.Context) io.ReaderAt { return p.Reader(ctx, name, info.Bytes, oneStream) })
+}
+
 // verify reads all of an object afresh, and checks every checksum.
 func (p place) verify(ctx context.Context, name string, info run.Info) error {
-	object := archive.Bulk(ctx, info.Bytes, func(ctx context.Context) io.ReaderAt { return p.Reader(ctx, name, info.Bytes, oneStream) })
+	object := p.bulk(ctx, name, info)
 	stored, err := run.Open(info, object)
 	if err != nil {
 		return err
