@@ -8,7 +8,8 @@
 // owns its state, and is given the Core where it needs the log or the network. These add to Raft what a
 // service needs when its servers fail:
 //
-//	trust.go, recovery.go, witness.go a server whose disk may have gone back neither votes nor counts
+//	verdict.go                        the witness and the record say, at the start, whether the disk may have gone back
+//	trust.go, recovery.go             a server whose disk is in doubt neither votes nor counts
 //	vouch.go, history.go              an operator's word for a disk begins a new epoch
 //	incarnation.go                    of two machines that have run as one server, only the later counts
 //	repair.go                         damaged entries and snapshots are fetched from a peer

@@ -49,8 +49,8 @@ func parseIncarnations(b []byte) (l incarnations, ok bool) {
 	return l, !r.Bad && l.Self != 0
 }
 
-// openIncarnations goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
-func (w *witness) openIncarnations(id, name uint64, mark wal.Mark, onDisk Roster) (incarnations, error) {
+// readIncarnations goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
+func (w *witness) readIncarnations(id, name uint64, mark wal.Mark, onDisk Roster) (incarnations, error) {
 	b, err := disk.ReadFile(w.fs, incarnationsFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return incarnations{}, fmt.Errorf("reading the witness: %w", err)
@@ -67,7 +67,7 @@ func (w *witness) openIncarnations(id, name uint64, mark wal.Mark, onDisk Roster
 	}
 	l.merge(onDisk)
 	l.superseded = l.superseded || l.replaced(id, l.Self)
-	return l, w.keepIncarnations(l)
+	return l, nil
 }
 
 func (w *witness) keepIncarnations(l incarnations) error {

@@ -82,32 +82,8 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	d := &Disk{log: l, witness: w, version: cfg.Version}
 	d.acked.keepIn(cfg.Record)
 	c := newCore(cfg)
-	acked, err := d.openAcked(record)
-	if err == nil {
-		err = c.recover(l)
-	}
-	if err == nil {
-		c.trust.doubt, err = w.checkDisk(c, record, l)
-	}
-	if err == nil {
-		err = c.record.open(c, cfg.Record, acked, l.Mark())
-		c.trust.forgetAcceptedLoss(c)
-	}
-	if err == nil {
-		c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
-		c.incarnations, err = w.openIncarnations(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
-	}
-	if c.incarnations.superseded {
-		c.trust.doubt = cmp.Or(c.trust.doubt, doubtReplaced)
-	}
-	if err == nil {
-		err = c.startRaft()
-	}
-	if err != nil {
+	if err = c.start(d, record); err != nil {
 		return nil, nil, errors.Join(err, d.Close())
-	}
-	if c.trust.trusted = c.trust.doubt == ""; !c.trust.trusted {
-		c.logger.Info("starting unsure of the disk", "because", c.trust.doubt)
 	}
 	c.earlier.open(c, d)
 	c.Damaged(l.Damage())
@@ -122,6 +98,36 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.recovery.askedAt = cfg.Limits.LoneFounderWait
 	}
 	return c, d, nil
+}
+
+// start gathers the evidence about the disk, and starts Raft as the verdict says.
+func (c *Core) start(d *Disk, witnessed *witnessRecord) error {
+	w := d.witness
+	recorded, err := d.readRecorded(witnessed)
+	if err != nil {
+		return err
+	} else if err := c.recover(d.log); err != nil {
+		return err
+	}
+	known, unread := w.readIncarnations(c.id, c.nonce, d.log.Mark(), c.writer.savedRoster)
+	v := evidence{mark: d.log.Mark(), state: c.state, log: &c.log, witness: witnessed, lead: w.lead(), superseded: known.superseded, record: recorded}.judge()
+	if err := cmp.Or(w.follow(v, witnessed, describe(d.log, c.writer.savedHistory)), v.refusal, unread); err != nil {
+		return err
+	} else if err := w.keepIncarnations(known); err != nil {
+		return err
+	}
+	c.state, c.trust, c.incarnations = v.state, v.trust, known
+	c.trust.forgetAcceptedLoss(c)
+	c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
+	c.record = record{kept: recorded.kept, members: recorded.members, unkept: map[string]error{}}
+	c.noteAddresses(recorded.members.GetMembers())
+	if recorded.membersErr != nil {
+		c.logger.Warn("cannot read the record of the members, so only the config's list guards against an old disk", "err", recorded.membersErr)
+	}
+	if !v.trusted {
+		c.logger.Info("starting unsure of the disk", "because", v.doubt)
+	}
+	return c.startRaft()
 }
 
 func newCore(cfg CoreConfig) *Core {

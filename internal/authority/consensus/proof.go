@@ -25,13 +25,6 @@ func (c *Core) noteLead(commit position) {
 	}
 }
 
-// raiseFloor takes the commit that the witness or the record knows of.
-func (c *Core) raiseFloor(known extent) {
-	if known.commit.index >= c.state.FloorIndex {
-		c.state.FloorIndex, c.trust.floorTerm, c.trust.floorEpoch = known.commit.index, known.commit.term, known.epoch
-	}
-}
-
 // forgetAcceptedLoss follows a change of epoch. No log need have the entries that this server knew of before a recovery.
 func (t *trust) forgetAcceptedLoss(c *Core) {
 	if t.floorEpoch.isLeftBy(c.history.chain()) {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -76,82 +75,17 @@ func writeRecord(folder disk.FS, members *pb.Membership) error {
 	})
 }
 
-// ackedAtStart is how far the record says that the log had come.
-type ackedAtStart struct {
-	*witnessRecord // nil if it does not say
-	unread         error
-}
-
-// openAcked also has the log finish a write that only the record has.
-func (d *Disk) openAcked(witnessed *witnessRecord) (acked ackedAtStart, err error) {
-	if d.acked.folder == nil {
-		return acked, nil
+// readRecorded first has the log finish a write that only the record has.
+func (d *Disk) readRecorded(witnessed *witnessRecord) (r recorded, err error) {
+	if r.kept = d.acked.folder != nil; !r.kept {
+		return r, nil
 	}
 	var later *redo
-	if acked.witnessRecord, later, acked.unread = readAcked(d.acked.folder); later != nil {
-		acked.witnessRecord, err = d.finishWrite(later, witnessed)
+	if r.acked, later, r.ackedErr = readAcked(d.acked.folder); later != nil {
+		r.acked, err = d.finishWrite(later, witnessed)
 	}
-	return acked, err
-}
-
-// open reads the record, and notes in the Core what it proves that a disk in doubt has lost. A read that fails proves
-// nothing either way, so a server in doubt then does not start.
-func (r *record) open(c *Core, folder disk.FS, acked ackedAtStart, mark wal.Mark) (err error) {
-	r.unkept = map[string]error{}
-	if r.kept = folder != nil; !r.kept {
-		return nil
-	}
-	if r.members, err = readRecord(folder); err != nil {
-		if c.trust.doubt != "" && !errors.Is(err, wire.ErrGarbled) {
-			return unreadRecord(err)
-		}
-		c.logger.Warn("cannot read the record of the members, so only the config's list guards against an old disk", "err", err)
-	}
-	c.noteAddresses(r.members.GetMembers())
-	if c.trust.doubt != "" {
-		r.checkMembers(c, mark)
-	}
-	if c.trust.doubt != "" && c.trust.witnessed == (extent{}) {
-		if acked.unread != nil {
-			return unreadRecord(acked.unread)
-		}
-		r.checkAcked(c, acked.witnessRecord, mark)
-	}
-	return nil
-}
-
-func unreadRecord(err error) error {
-	return fmt.Errorf("the record, which would show lost writes, cannot be read: %w: start the server again once it can", err)
-}
-
-// checkAcked stands in for a witness that is gone.
-func (r *record) checkAcked(c *Core, acked *witnessRecord, mark wal.Mark) {
-	if acked == nil && !c.state.Lost && c.log.last().term > foundingTerm {
-		c.trust.doubt, c.trust.unrecorded = "its witness and its record are both gone, as on a new machine with a copy of the data folder", true
-	}
-	if acked == nil || acked.Run == 0 || acked.agrees(mark) || acked.isMetBy(&c.log) {
-		return
-	}
-	if !c.state.Lost {
-		c.state.Lost, c.trust.doubt = true, "its record shows that it has lost writes"
-	}
-	c.raiseFloor(acked.extent)
-}
-
-func (r *record) checkMembers(c *Core, mark wal.Mark) {
-	index := r.members.GetIndex()
-	switch {
-	case r.members == nil:
-		return
-	case c.state.Lost:
-	case mark.Run == 0:
-		c.state.Lost, c.trust.doubt = true, "it has only been founded, though this server has run before"
-	case index > c.log.last().index:
-		c.state.Lost, c.trust.doubt = true, "it is from before a change of members"
-	}
-	if index > max(c.state.FloorIndex, c.log.last().index) {
-		c.raiseFloor(extent{commit: position{index: index}})
-	}
+	r.members, r.membersErr = readRecord(d.acked.folder)
+	return r, err
 }
 
 // due returns the members that the next write of a sure server must record, or nil.

@@ -13,7 +13,7 @@ import (
 // nonce so that the leader counts them toward nothing. It is caught up like any follower, and trusts
 // its disk again when one of these happens:
 //
-//  1. Its witness agrees that the disk is current (witness.go).
+//  1. Its witness agrees that the disk is current (verdict.go).
 //  2. It holds a committed entry that the leader proposed after hearing its nonce. A majority took
 //     that entry without it, and so no earlier run's vote or acknowledgement can matter any more.
 //  3. Nobody leads, and it holds a log as fresh as any member's (recovery.go).

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -205,58 +204,24 @@ func (w *witness) write(b []byte, at int64) error {
 	return nil
 }
 
-// checkDisk compares the disk with the witness's record, for the run that now starts. It
-// returns why the disk is in doubt, or nothing if it is current, and notes known losses in the Core.
-func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt string, err error) {
-	mark, state := log.Mark(), &c.state
-	onlyFounded := mark.Run == 0 && mark.Writes > 0
-	if record != nil && onlyFounded && record.founding != state.Founding {
-		record = nil // it is from an earlier cluster of the same name
-	}
-	if record != nil && record.agrees(mark) && !state.Lost {
-		current := describe(log, c.writer.savedHistory)
-		current.next = state.Run
-		return "", w.record(current)
-	}
-	switch {
-	case mark.Writes == 0:
-		state.Lost, doubt = true, "it was empty"
-	case state.Lost || record != nil && !record.isMetBy(&c.log):
-		state.Lost, doubt = true, "it has lost writes"
-	case record != nil:
-		doubt = "its witness does not know its last write"
-	case onlyFounded:
-		doubt = "it has not run since it was founded"
-	default:
-		doubt = "its witness is gone, as after a reboot"
-	}
-	if record == nil {
-		if !onlyFounded {
-			err = w.noteUnwitnessed()
-		}
-		return doubt, errors.Join(err, w.forget())
-	}
-	if !record.epoch.known { // an earlier release has written it, and kept no lease or token beside it
+// follow changes the witness's folder as a verdict says, given the log as it is now.
+func (w *witness) follow(v verdict, was *witnessRecord, current witnessRecord) error {
+	if v.unwitnessed {
 		if err := w.noteUnwitnessed(); err != nil {
-			return doubt, err
+			return err
 		}
 	}
-	c.trust.lastAcked = record.last
-	if lead := w.lead(); lead.term != 0 && lead.term == record.last.term {
-		c.trust.lastAcked = lead
-		if lead.index > record.commit.index {
-			record.commit = lead
-		}
+	switch v.witness {
+	case renewWitness:
+		current.next = v.state.Run
+		return w.record(current)
+	case forgetWitness:
+		return w.forget()
+	case forgetCount:
+		return w.record(witnessRecord{extent: v.witnessed, term: was.term, founding: was.founding})
+	case keepWitness:
 	}
-	c.trust.witnessed, state.Founding = record.extent, cmp.Or(state.Founding, record.founding)
-	if record.term > state.Term { // a candidate and its voter may both have lost the term, and it must not be won again
-		state.Term, state.Vote = record.term, 0
-	}
-	c.raiseFloor(record.extent)
-	if record.Run == mark.Run { // the log's own bookkeeping could yet reach that count
-		err = w.record(witnessRecord{extent: record.extent, term: record.term, founding: record.founding})
-	}
-	return doubt, err
+	return nil
 }
 
 // unwitnessedName is an empty file beside the witness. It outlasts a restart, by which time the server may have a new witness.
