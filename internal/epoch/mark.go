@@ -29,6 +29,18 @@ func ParseMark(text string) (_ *pb.LogMark, ok bool) {
 	return m, FormatMark(m) == text
 }
 
+// MarkOfRequest reads the mark of a read or a trim, and returns nil if it has none. AnyMark is that of the empty log, which every history keeps.
+func MarkOfRequest(text string) (*pb.LogMark, error) {
+	if text == "" {
+		return nil, nil
+	} else if text == AnyMark {
+		return &pb.LogMark{}, nil
+	} else if mark, ok := ParseMark(text); ok {
+		return mark, nil
+	}
+	return nil, pb.Errorf(pb.Code_CODE_INVALID, "%.60q is not a mark that a read gave out: pass one unchanged, or none", text)
+}
+
 // Founding names the chain's first epoch, or is 0.
 func (c Chain) Founding() uint64 {
 	if len(c) == 0 {

@@ -205,14 +205,14 @@ func (f *feedPage) notReached() error {
 // checkKept fails if the position comes after events that the cluster may have lost.
 func (f *feedPage) checkKept(req *pb.FeedRequest) error {
 	mark := f.at.mark()
-	switch fork, recovered := f.log.Shares(mark); {
+	switch standing, fork := f.log.Judge(mark); {
 	case int(f.at.Set) >= len(f.sources):
 		return f.notReached()
-	case f.log.Keeps(mark) && !f.wasOlder(mark), f.log.Fits(mark) && f.isSaved(req):
+	case standing == state.Kept && !f.wasOlder(mark), f.log.Fits(mark) && f.isSaved(req):
 		return nil
-	case f.log.Precedes(mark):
+	case standing == state.Ahead, standing == state.UnknownEpoch:
 		return f.notReached()
-	case recovered && !f.wasOlder(mark) && f.at.cutAt(fork):
+	case standing == state.Forked && !f.wasOlder(mark) && f.at.cutAt(fork):
 		return nil
 	}
 	return lostPosition(f.group != nil)

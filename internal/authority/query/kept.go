@@ -12,23 +12,16 @@ import (
 
 // Whatever a reader keeps between two requests names the log that it came from. See journal/epochs-for-readers.md.
 
-// anyMark is that of the empty log, which every history keeps. A reader gives it to vouch for its number itself.
+// anyMark is what epoch.AnyMark stands for.
 var anyMark = &pb.LogMark{}
 
 // parseMark returns the mark of a read, or nil if it has none.
 func parseMark(req *pb.ReadRequest) (*pb.LogMark, error) {
-	if req.GetMark() == "" {
-		return nil, nil
-	} else if req.GetMark() == epoch.AnyMark {
-		return anyMark, nil
-	}
-	mark, ok := epoch.ParseMark(req.GetMark())
-	if !ok {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID, "%.60q is not a mark that a read gave out: pass one unchanged, or none", req.GetMark())
-	} else if req.GetFrom() == 0 {
+	mark, err := epoch.MarkOfRequest(req.GetMark())
+	if mark != nil && req.GetMark() != epoch.AnyMark && req.GetFrom() == 0 {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a mark goes with the number to read from: give that too")
 	}
-	return mark, nil
+	return mark, err
 }
 
 // lacksEpoch reports whether the server needs a barrier to tell an epoch that was given up from one that it has yet to apply.
@@ -44,12 +37,14 @@ func (r *Readers) lacksEpoch(id uint64) (lacks bool) {
 func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
 	if mark == nil {
 		return a.checkUnmarked(req, s)
-	} else if s.log.Keeps(mark) || req.GetStale() && s.log.Epochs.Has(mark.GetEpoch()) && s.log.Precedes(mark) {
+	}
+	standing, fork := s.log.Judge(mark)
+	if standing == state.Kept || standing == state.Ahead && req.GetStale() {
 		return nil
 	}
 	var lost wire.Seq
 	var err error
-	if fork, known := s.log.Shares(mark); known {
+	if standing == state.Forked {
 		lost, err = a.nextAt(s, fork)
 	}
 	switch {

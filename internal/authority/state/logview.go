@@ -45,13 +45,40 @@ func (l LogView) Fits(mark *pb.LogMark) bool {
 	return mark.GetIndex() <= l.Index && !l.lineage.Contradicts(mark.GetIndex(), mark.GetLineage())
 }
 
-// Precedes reports whether a mark may be of this log once more of it has been applied.
-func (l LogView) Precedes(mark *pb.LogMark) bool {
-	return !l.Epochs.Has(mark.GetEpoch()) || mark.GetEpoch() == l.Epochs.ID() && mark.GetIndex() > l.Index
+// Standing says how a mark relates to a log.
+type Standing uint8
+
+const (
+	// Kept means that the log has all that the mark names.
+	Kept Standing = iota
+	// Ahead means that the mark is of the log's epoch, and past what has been applied.
+	Ahead
+	// UnknownEpoch means that the log has yet to apply the mark's epoch, or else never will.
+	UnknownEpoch
+	// Forked means that a recovery has given up the end of the mark's log, and that the rest is the same.
+	Forked
+	// Foreign means that no part of the two logs is known to be the same.
+	Foreign
+)
+
+// Judge is the one check of a mark that a client brings back. If the mark is Forked, it also returns the last index that is the same.
+func (l LogView) Judge(mark *pb.LogMark) (_ Standing, shared uint64) {
+	switch {
+	case l.Keeps(mark):
+		return Kept, 0
+	case !l.Epochs.Has(mark.GetEpoch()):
+		return UnknownEpoch, 0
+	case mark.GetEpoch() == l.Epochs.ID() && mark.GetIndex() > l.Index:
+		return Ahead, 0
+	}
+	if index, known := l.shares(mark); known {
+		return Forked, index
+	}
+	return Foreign, 0
 }
 
-// Shares returns an index through which a mark's log, which a recovery has left, is known to be the same as this one.
-func (l LogView) Shares(mark *pb.LogMark) (index uint64, known bool) {
+// shares returns an index through which a mark's log, which a recovery has left, is known to be the same as this one.
+func (l LogView) shares(mark *pb.LogMark) (index uint64, known bool) {
 	later, known := l.Epochs.Since(mark.GetEpoch())
 	if !known || !l.Epochs.RecoveredSince(mark.GetEpoch()) {
 		return 0, false

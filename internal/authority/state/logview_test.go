@@ -34,19 +34,22 @@ func TestAnotherLeadersLogIsSharedOnlyAsFarAsItWasCommitted(t *testing.T) {
 	log := LogView{Index: 50, Epochs: epoch.Chain{{Id: 1, Fork: 1}, {Id: 2, Fork: 30, Committed: 25, Vouches: []uint64{9}}},
 		lineage: Lineage{[]logMark{{1, 7}, {31, 8}}}}
 	for _, c := range []struct {
-		mark   *pb.LogMark
-		keeps  bool
-		shares uint64
+		mark     *pb.LogMark
+		standing Standing
+		shared   uint64
 	}{
-		{&pb.LogMark{Epoch: 1, Index: 30, Lineage: 7}, true, 0},
-		{&pb.LogMark{Epoch: 1, Index: 40, Lineage: 7}, false, 30},
-		{&pb.LogMark{Epoch: 1, Index: 40, Lineage: 5}, false, 25},
-		{&pb.LogMark{Epoch: 1, Index: 28, Lineage: 5}, false, 25},
-		{&pb.LogMark{Epoch: 2, Index: 51, Lineage: 8}, false, 0},
-		{&pb.LogMark{Epoch: 3, Index: 20, Lineage: 7}, false, 0},
+		{&pb.LogMark{}, Kept, 0},
+		{&pb.LogMark{Epoch: 1, Index: 30, Lineage: 7}, Kept, 0},
+		{&pb.LogMark{Epoch: 1, Index: 40, Lineage: 7}, Forked, 30},
+		{&pb.LogMark{Epoch: 1, Index: 40, Lineage: 5}, Forked, 25},
+		{&pb.LogMark{Epoch: 1, Index: 28, Lineage: 5}, Forked, 25},
+		{&pb.LogMark{Epoch: 1, Index: 20, Lineage: 5}, Foreign, 0},
+		{&pb.LogMark{Epoch: 2, Index: 40, Lineage: 5}, Foreign, 0},
+		{&pb.LogMark{Epoch: 2, Index: 51, Lineage: 8}, Ahead, 0},
+		{&pb.LogMark{Epoch: 3, Index: 20, Lineage: 7}, UnknownEpoch, 0},
 	} {
-		if shares, known := log.Shares(c.mark); log.Keeps(c.mark) != c.keeps || known != (c.shares != 0) || known && shares != c.shares {
-			t.Errorf("%v is kept: %v, and shares %d: %v", c.mark, log.Keeps(c.mark), shares, known)
+		if standing, shared := log.Judge(c.mark); standing != c.standing || shared != c.shared {
+			t.Errorf("%v has the standing %d, and shares %d", c.mark, standing, shared)
 		}
 	}
 }
@@ -55,10 +58,10 @@ func TestAnotherLeadersLogIsSharedOnlyAsFarAsItWasCommitted(t *testing.T) {
 func TestAForkThatAHaltGuessedProvesNothing(t *testing.T) {
 	log := LogView{Index: 60, Epochs: epoch.Chain{{Id: 1, Fork: 1}, {Id: 2, Fork: 30, Committed: 30, Index: 50, Vouches: []uint64{9}}},
 		lineage: Lineage{[]logMark{{1, 7}, {21, 8}, {31, 9}, {48, 10}}}}
-	if shares, known := log.Shares(&pb.LogMark{Epoch: 1, Index: 40, Lineage: 7}); !known || shares != 20 {
+	if shares, known := log.shares(&pb.LogMark{Epoch: 1, Index: 40, Lineage: 7}); !known || shares != 20 {
 		t.Errorf("the last leader that both had shares %d: %v", shares, known)
 	}
-	if shares, known := log.Shares(&pb.LogMark{Epoch: 1, Index: 40, Lineage: 5}); known {
+	if shares, known := log.shares(&pb.LogMark{Epoch: 1, Index: 40, Lineage: 5}); known {
 		t.Errorf("a leader that this log never had shares %d", shares)
 	}
 }
