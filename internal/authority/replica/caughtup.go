@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -16,27 +17,41 @@ const (
 	readyTimeout = 900 * time.Millisecond
 )
 
-// passedLately goes by the clock that a pause cannot stop. That clock may also go back.
-func (r *Replica) passedLately() bool {
-	began := r.barrierBegan.Load()
-	return began != nil && r.cfg.Clock.Boot().Sub(*began).Abs() < caughtUpFor
+// lastBarrier says how recent the last barrier that passed is.
+type lastBarrier struct {
+	freshUntil atomic.Int64                  // the beat until which it counts as recent
+	began      atomic.Pointer[clock.Instant] // by the clock that a pause cannot stop, and that may also go back
 }
 
-// ranSinceBarrier is passedLately for a process that has not been paused since. One that has run would have noticed a silent leader.
-func (r *Replica) ranSinceBarrier() bool {
-	beats := r.beats.Load() + freshBeats - r.freshUntil.Load()
-	return r.passedLately() && r.cfg.Clock.Boot().Sub(*r.barrierBegan.Load()) < time.Duration(beats)*beat+shortestPause
+func (b *lastBarrier) note(beats int64, began clock.Instant) {
+	b.freshUntil.Store(beats + freshBeats)
+	b.began.Store(&began)
+}
+
+func (b *lastBarrier) passedLately(c clock.Clock) bool {
+	began := b.began.Load()
+	return began != nil && c.Boot().Sub(*began).Abs() < caughtUpFor
+}
+
+func (b *lastBarrier) isFresh(beats int64, c clock.Clock) bool {
+	return beats < b.freshUntil.Load() && b.passedLately(c)
+}
+
+// ranSince is passedLately for a process that has not been paused since. One that has run would have noticed a silent leader.
+func (b *lastBarrier) ranSince(beats int64, c clock.Clock) bool {
+	beats += freshBeats - b.freshUntil.Load()
+	return b.passedLately(c) && c.Boot().Sub(*b.began.Load()) < time.Duration(beats)*beat+shortestPause
 }
 
 // caughtUpLately fails unless the server has applied all that the cluster had committed a moment ago.
 // What Raft last heard from the leader does not show that, since it may date from before a pause.
 func (r *Replica) caughtUpLately() error {
-	if r.ranSinceBarrier() {
+	if r.lastBarrier.ranSince(r.beats.Load(), r.cfg.Clock) {
 		return nil
 	}
 	ctx, cancel := clock.WithTimeout(r.ctx, clock.Steady(r.cfg.Clock), readyTimeout)
 	defer cancel()
-	if r.barrier(ctx) != nil || !r.ranSinceBarrier() {
+	if r.barrier(ctx) != nil || !r.lastBarrier.ranSince(r.beats.Load(), r.cfg.Clock) {
 		return errors.New("the server cannot confirm that it has caught up with the leader")
 	}
 	return nil

@@ -9,7 +9,7 @@ func TestAServerIsNotReadyOnWhatItHeardBeforeAPause(t *testing.T) {
 	r := startAlone(t)
 	r.until("it is whole", func() bool { return r.Whole() == nil })
 	must(0, r.node.Stop()) // from here on it hears nothing new, and keeps its last view of Raft
-	r.barrierBegan.Store(new(r.cfg.Clock.Boot().Add(-8 * time.Second)))
+	r.lastBarrier.began.Store(new(r.cfg.Clock.Boot().Add(-8 * time.Second)))
 	if r.Whole() == nil {
 		t.Error("the server is ready, and has not heard from a majority for 8 s")
 	}

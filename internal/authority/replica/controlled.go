@@ -16,7 +16,7 @@ func (r controlled) Raft() *controller.RaftView         { return r.raft.Load() }
 func (r controlled) FirstKept(id wire.ShardID) wire.Seq { return r.firstKept(id) }
 func (r controlled) Erasure() *pb.ErasureState          { return r.erasure() }
 func (r controlled) Version() uint32                    { return r.version.Load() }
-func (r controlled) Inquiring() bool                    { return r.epochs.halt.unproven.Load() }
+func (r controlled) Inquiring() bool                    { return r.inquiry.unproven.Load() }
 func (r controlled) Announce()                          { r.announce() }
 func (r controlled) RUnlock()                           { r.mu.RUnlock() }
 

@@ -149,8 +149,8 @@ func (r *Replica) announce() {
 	defer r.doors.mu.Unlock()
 	r.noteRoll()
 	s := r.raft.Load()
-	leads := s.Leading && r.checkVersion() == nil && !r.epochs.halt.unproven.Load() // a gateway would keep the term of a log that has gone back
-	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
+	leads := s.Leading && r.checkVersion() == nil && !r.inquiry.unproven.Load() // a gateway would keep the term of a log that has gone back
+	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.space.isFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
 		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain(),
 		Revocations: r.doors.revocations.Load(), ExpiredBefore: r.cfg.Net.ExpiredBefore()}

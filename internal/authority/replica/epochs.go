@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/wake"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -18,14 +17,8 @@ type epochs struct {
 	named atomic.Bool // the machine has one
 	// proposedIn is the latest term in which this server has proposed the first. Only the consensus loop uses it.
 	proposedIn uint64
-	halt       halting
 	// recovered is what the latest recovery that this process has applied was begun with, or nil.
 	recovered atomic.Pointer[pb.Recovery]
-	// remembered is what remembered.go keeps, or nil. unsaved rings when it changes.
-	remembered atomic.Pointer[pb.Recovery]
-	unsaved    wake.Bell
-	// witnessed is the copy of that which lay beside the witness at the start, brought up to date. It stays nil if there was none.
-	witnessed atomic.Pointer[pb.Recovery]
 }
 
 // noteEpochs follows each change of the machine's epochs. It needs r.mu.
@@ -50,7 +43,7 @@ func (r *Replica) describeWait() (reasons []string) {
 		}
 		return nil
 	})
-	return append(reasons, r.describeInquiry()...)
+	return append(reasons, r.inquiry.describe(r.raft.Load().Term)...)
 }
 
 // ownCommand returns an entry whose answer nobody waits for.

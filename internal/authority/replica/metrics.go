@@ -57,7 +57,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
 		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
 		monitor.CollectHealth(m, r.ownProblem(node, stored) != "", node.Slow)
-		m.Flag("disk_unwritable", "1 if the server's disk hangs or is down to its reserve.", r.storage.Hung() || node.StuckFor > sets.DiskHangsAfter || r.diskFull())
+		m.Flag("disk_unwritable", "1 if the server's disk hangs or is down to its reserve.", r.storage.Hung() || node.StuckFor > sets.DiskHangsAfter || r.space.isFull())
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))
@@ -69,7 +69,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
 		stored.Collect(m, &r.storage.Writes)
-		r.fill.Collect(m, r.free.Load())
+		r.fill.Collect(m, r.space.free.Load())
 		if health := r.controller.LatestHealth(); health != nil {
 			health.Collect(m)
 		}

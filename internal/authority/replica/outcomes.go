@@ -35,7 +35,7 @@ func (r *Replica) watch(entries []consensus.Entry, outcomes []state.Outcome) (c 
 	}
 	r.commits.NoteState(r.machine.HasWork(), r.machine.ShortestLease())
 	r.lastTrim.Store(r.machine.LastTrim())
-	r.remember(r.machine)
+	r.memory.note(r.machine)
 	c.epoch = r.noteReached()
 	if c.sets {
 		layout := r.machine.Layout()

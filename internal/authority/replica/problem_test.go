@@ -17,7 +17,7 @@ import (
 func TestAFullDiskIsTheServersOwnProblem(t *testing.T) {
 	r := startAlone(t)
 	r.until("the problem is named", func() bool {
-		r.free.Store(0)
+		r.space.free.Store(0)
 		r.low.Store(true)
 		return r.ownProblem(r.node.Status(), r.stored()) == monitor.LacksReserve
 	})

@@ -30,6 +30,15 @@ const (
 	rememberedHeader  = 5
 )
 
+// memory is what a server knows of the tokens and leases of any history.
+type memory struct {
+	// remembered is what the record should have, or nil. unsaved rings when it changes.
+	remembered atomic.Pointer[pb.Recovery]
+	unsaved    wake.Bell
+	// witnessed is the copy of that which lay beside the witness at the start, brought up to date. It stays nil if there was none.
+	witnessed atomic.Pointer[pb.Recovery]
+}
+
 // readRemembered returns nil if there is no file.
 func readRemembered(folder disk.FS) (*pb.Recovery, error) {
 	b, err := disk.ReadFile(folder, rememberedName)
@@ -57,35 +66,36 @@ func writeRemembered(folder disk.FS, r *pb.Recovery) error {
 	})
 }
 
-// loadRemembered must come before the first entry is applied.
-func (r *Replica) loadRemembered() error {
-	witnessed, _ := readRemembered(r.cfg.Witness) // or else it is as after a reboot
-	r.epochs.witnessed.Store(witnessed)
-	defer r.epochs.unsaved.Ring()
-	if r.cfg.Record == nil {
+// load must come before the first entry is applied.
+func (mem *memory) load(cfg *Config) error {
+	mem.unsaved = wake.NewBell()
+	witnessed, _ := readRemembered(cfg.Witness) // or else it is as after a reboot
+	mem.witnessed.Store(witnessed)
+	defer mem.unsaved.Ring()
+	if cfg.Record == nil {
 		return nil
 	}
-	remembered, err := readRemembered(r.cfg.Record)
+	remembered, err := readRemembered(cfg.Record)
 	if err != nil && !errors.Is(err, wire.ErrGarbled) && witnessed == nil { // the server would soon write over the only copy
 		return fmt.Errorf("the record of tokens and leases cannot be read: %w: start the server again once it can", err)
 	} else if err != nil {
-		r.cfg.Logger.Warn("cannot read the record of tokens and leases, so a vouch must rely on the other servers' records", "err", err)
+		cfg.Logger.Warn("cannot read the record of tokens and leases, so a vouch must rely on the other servers' records", "err", err)
 		return nil
 	}
-	r.epochs.remembered.Store(remembered)
+	mem.remembered.Store(remembered)
 	return nil
 }
 
-// remember follows each apply, and needs r.mu.
-func (r *Replica) remember(m *state.Machine) {
-	update := func(memory *atomic.Pointer[pb.Recovery]) {
-		if next := revise(memory.Load(), m); next != nil {
-			memory.Store(next)
-			r.epochs.unsaved.Ring()
+// note follows each apply, and needs the machine's lock.
+func (mem *memory) note(m *state.Machine) {
+	update := func(kept *atomic.Pointer[pb.Recovery]) {
+		if next := revise(kept.Load(), m); next != nil {
+			kept.Store(next)
+			mem.unsaved.Ring()
 		}
 	}
-	if update(&r.epochs.remembered); r.epochs.witnessed.Load() != nil {
-		update(&r.epochs.witnessed)
+	if update(&mem.remembered); mem.witnessed.Load() != nil {
+		update(&mem.witnessed)
 	}
 }
 
@@ -112,8 +122,8 @@ func revise(last *pb.Recovery, m *state.Machine) *pb.Recovery {
 
 // recalled returns all that this server knows of tokens and leases, or nil. The copy beside the witness may be of an earlier cluster
 // with the same id, so it can only make a recovery more careful, and never halts the cluster.
-func (r *Replica) recalled() *pb.Recovery {
-	remembered, witnessed := r.epochs.remembered.Load(), r.epochs.witnessed.Load()
+func (mem *memory) recalled() *pb.Recovery {
+	remembered, witnessed := mem.remembered.Load(), mem.witnessed.Load()
 	switch {
 	case witnessed == nil, remembered.GetTokenFloor() > witnessed.GetTokenFloor():
 		return remembered
@@ -130,26 +140,26 @@ var anyLease = &pb.Recovery{KnownLeaseMs: uint32(wire.MaxLease.Milliseconds())}
 
 // recalledForVouch also allows for what this server may have forgotten. Only the witness cannot have gone back, and a halt shows that all else has.
 func (r *Replica) recalledForVouch() *pb.Recovery {
-	forgetful := r.epochs.halt.unwitnessed.Load() && r.epochs.halt.unproven.Load()
+	forgetful := r.inquiry.followsReboot()
 	_, _ = r.view(func(m *state.Machine) error {
 		// A folder that was only founded needs no witness to start, though it may be an old image.
-		forgetful = forgetful || m.Halted() != nil || len(m.Epochs()) == 0 && r.epochs.witnessed.Load() == nil
+		forgetful = forgetful || m.Halted() != nil || len(m.Epochs()) == 0 && r.memory.witnessed.Load() == nil
 		return nil
 	})
 	if forgetful {
-		return epoch.Merge(r.recalled(), anyLease)
+		return epoch.Merge(r.memory.recalled(), anyLease)
 	}
-	return epoch.Merge(r.recalled(), new(pb.Recovery)) // which leaves out what is only for the files
+	return epoch.Merge(r.memory.recalled(), new(pb.Recovery)) // which leaves out what is only for the files
 }
 
-// keepRemembered writes each copy in a goroutine of its own, so that a record that hangs keeps nothing out of the witness.
-func (r *Replica) keepRemembered() {
+// keep writes each copy in a goroutine of its own, so that a record that hangs keeps nothing out of the witness.
+func (mem *memory) keep(cfg *Config, node *consensus.Node) {
 	unrecorded := wake.NewBell()
-	if r.cfg.Record != nil {
-		r.node.Keep("tokens and leases", unrecorded, func() error { return writeRemembered(r.cfg.Record, r.epochs.remembered.Load()) })
+	if cfg.Record != nil {
+		node.Keep("tokens and leases", unrecorded, func() error { return writeRemembered(cfg.Record, mem.remembered.Load()) })
 	}
-	r.node.Keep("tokens and leases beside the witness", r.epochs.unsaved, func() error {
+	node.Keep("tokens and leases beside the witness", mem.unsaved, func() error {
 		unrecorded.Ring()
-		return cmp.Or(r.cfg.Witness.MkdirAll("."), writeRemembered(r.cfg.Witness, r.recalled()))
+		return cmp.Or(cfg.Witness.MkdirAll("."), writeRemembered(cfg.Witness, mem.recalled()))
 	})
 }

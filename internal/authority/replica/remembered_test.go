@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/sys/wake"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -19,11 +18,10 @@ func (unreadableRecord) Open(string) (disk.File, error) { return nil, syscall.EI
 
 func TestAFailedReadOfTheOnlyTokenFloorStopsTheStart(t *testing.T) {
 	r := &Replica{cfg: Config{Witness: disk.Dir(t.TempDir()), Record: unreadableRecord{}, Logger: slog.New(slog.DiscardHandler)}}
-	r.epochs.unsaved = wake.NewBell()
-	if err := r.loadRemembered(); !errors.Is(err, syscall.EIO) {
+	if err := r.memory.load(&r.cfg); !errors.Is(err, syscall.EIO) {
 		t.Errorf("after a reboot, the start gave %v", err)
 	}
-	if err := errors.Join(writeRemembered(r.cfg.Witness, &pb.Recovery{TokenFloor: 9}), r.loadRemembered()); err != nil {
+	if err := errors.Join(writeRemembered(r.cfg.Witness, &pb.Recovery{TokenFloor: 9}), r.memory.load(&r.cfg)); err != nil {
 		t.Errorf("with a copy beside the witness, the start gave %v", err)
 	}
 }

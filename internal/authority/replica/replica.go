@@ -95,30 +95,30 @@ type Replica struct {
 	whole    atomic.Bool
 	lastLoss atomic.Pointer[lossAnswer]
 
-	batch             state.Batch                // the apply goroutine's
-	applying          atomic.Bool                // the apply goroutine is at work, and fires applied when it is done
-	version           atomic.Uint32              // the machine's
-	lastTrim          atomic.Uint64              // the machine's
-	logNeededAfter    atomic.Uint64              // the machine's, as of the last snapshot or change of the sets
-	barredKeys        atomic.Pointer[barredKeys] // the machine's
-	verifying         atomic.Pointer[verification]
-	founding          founding
-	epochs            epochs
-	snapshots         snapshots
-	space             space
-	commits           commit.Path
-	balancing         balancing
-	doors             doors
-	relay             atomic.Pointer[Relay]
-	passes            *passSecrets
-	raft              atomic.Pointer[controller.RaftView]
-	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take
-	fill              monitor.FillMeter
-	backups           atomic.Uint64 // sent in full
-	replayed          atomic.Uint64 // the commit index that the disk had at the start
-	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
-
-	barrierBegan atomic.Pointer[clock.Instant] // of the last that passed, by the clock that counts suspension
+	batch          state.Batch                // the apply goroutine's
+	applying       atomic.Bool                // the apply goroutine is at work, and fires applied when it is done
+	version        atomic.Uint32              // the machine's
+	lastTrim       atomic.Uint64              // the machine's
+	logNeededAfter atomic.Uint64              // the machine's, as of the last snapshot or change of the sets
+	barredKeys     atomic.Pointer[barredKeys] // the machine's
+	verifying      atomic.Pointer[verification]
+	founding       founding
+	epochs         epochs
+	inquiry        inquiry
+	memory         memory
+	snapshots      snapshots
+	space          space
+	commits        commit.Path
+	balancing      balancing
+	doors          doors
+	relay          atomic.Pointer[Relay]
+	passes         *passSecrets
+	raft           atomic.Pointer[controller.RaftView]
+	fill           monitor.FillMeter
+	backups        atomic.Uint64 // sent in full
+	replayed       atomic.Uint64 // the commit index that the disk had at the start
+	beats          atomic.Int64
+	lastBarrier    lastBarrier
 }
 
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
@@ -131,13 +131,13 @@ func Start(cfg Config) (*Replica, error) {
 	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
-	r.space.recheck, r.epochs.unsaved = wake.NewBell(), wake.NewBell()
-	if err := r.loadRemembered(); err != nil {
+	r.space.recheck = wake.NewBell()
+	if err := r.memory.load(&r.cfg); err != nil {
 		r.fail(err)
 		return nil, err
 	}
-	r.epochs.halt.proven = make(chan struct{})
-	r.epochs.halt.unproven.Store(true)
+	r.inquiry.proven = make(chan struct{})
+	r.inquiry.unproven.Store(true)
 
 	var err error
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
@@ -152,6 +152,7 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r.controller = controller.New(r.ctx, controller.Config{ID: cfg.ID, Own: r.storage, Hung: r.storage.Hung, Archive: r.storage.Archive(), Net: cfg.Net, Clock: cfg.Clock,
 		Logger: cfg.Logger, WindowBytes: cfg.Limits.WindowBytes, Wrap: cfg.wrap}, controlled{r})
+	r.inquiry.polls, r.inquiry.longest = r.controller, cfg.Limits.Inquiry
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record,
@@ -163,7 +164,7 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.replayed.Store(r.node.Status().Commit)
-	r.epochs.halt.unwitnessed.Store(consensus.Unwitnessed(cfg.Witness))
+	r.inquiry.unwitnessed.Store(consensus.Unwitnessed(cfg.Witness))
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)
@@ -180,7 +181,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.balanceDoors()
 		})
 	})
-	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.free.Load) })
+	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.space.free.Load) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, query.NoteInboxesEvery, r.readers.NoteInboxes) })
 	r.tasks.Go(func() { r.readers.KeepDating(r.ctx) })
@@ -190,7 +191,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { r.readers.ServeFollowers(r.ctx) })
 	r.tasks.Go(r.eraseLogs)
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
-	r.keepRemembered()
+	r.memory.keep(&r.cfg, r.node)
 	r.tasks.Go(r.awaitProof)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()

@@ -34,8 +34,8 @@ func (r *Replica) noteRoll() {
 
 // callRoll notes whether a leader's links are to all the gateways that there were. It follows the check of their marks.
 func (r *Replica) callRoll(links []*doorLink) {
-	h, s := &r.epochs.halt, r.raft.Load()
-	if !s.Leading || !h.unproven.Load() {
+	q, s := &r.inquiry, r.raft.Load()
+	if !s.Leading || !q.unproven.Load() {
 		return
 	}
 	var lastLeader uint32
@@ -51,8 +51,8 @@ func (r *Replica) callRoll(links []*doorLink) {
 		}
 	}
 	if attested && complete {
-		h.presentIn.Store(s.Term)
+		q.presentIn.Store(s.Term)
 	} else {
-		h.presentIn.Store(0)
+		q.presentIn.Store(0)
 	}
 }

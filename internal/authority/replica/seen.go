@@ -82,7 +82,7 @@ func (r *Replica) checkGateways() {
 // stageReached tells a gateway how far the log has come, with the next frame that it is sent.
 func (r *Replica) stageReached(l *doorLink) {
 	at := r.doors.reached.Load()
-	if l.gateway == "" || at.chain().ID() == 0 || r.epochs.halt.unproven.Load() || l.seen.Load() != nil || l.told.Swap(at) == at {
+	if l.gateway == "" || at.chain().ID() == 0 || r.inquiry.unproven.Load() || l.seen.Load() != nil || l.told.Swap(at) == at {
 		return
 	}
 	l.out.Stage(wire.TypeCommitted, func(b []byte) []byte { return wire.AppendMessage(b, at.mark) })

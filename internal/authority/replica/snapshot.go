@@ -105,8 +105,8 @@ func (r *Replica) countLogged(e consensus.Entry, out *state.Outcome) {
 		r.space.noteAppends(len(e.Data), out.Weight)
 	}
 	// Renewals go on below the reserve, and a follower that catches up can fill its disk within freeEvery.
-	if r.diskFull() {
-		r.cutLogIfWorthIt(r.snapshots.logged)
+	if r.space.isFull() {
+		r.space.cutLogIfWorthIt(r.snapshots.logged, r.snapshots.size.Load())
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 
 // space is what a replica knows of the use of its disk.
 type space struct {
+	free     atomic.Uint64 // bytes on the disk, less what accepted appends will take
 	recheck  wake.Bell
 	appended atomic.Int64 // bytes of appends in the log since the last snapshot
 	stored   int          // the apply goroutine's count toward recheckBytes
@@ -45,15 +46,15 @@ func (s *space) noteAppends(logged, weight int) {
 	}
 }
 
-func (r *Replica) diskFull() bool { return r.free.Load() < monitor.Reserve }
+func (s *space) isFull() bool { return s.free.Load() < monitor.Reserve }
 
 // lacking returns the bytes for which the log gives up the segments that it keeps to go on in. A log that the others have outrun
 // gives them up for any gain, since it needs free space for snapshots to be cut at all.
-func (r *Replica) lacking() int64 {
-	if r.space.outrun.Load() {
+func (s *space) lacking() int64 {
+	if s.outrun.Load() {
 		return 1
 	}
-	return monitor.Reserve - int64(min(r.free.Load(), monitor.Reserve))
+	return monitor.Reserve - int64(min(s.free.Load(), monitor.Reserve))
 }
 
 func (r *Replica) watchSpace() {
@@ -69,14 +70,14 @@ func (r *Replica) watchSpace() {
 	})
 	r.tasks.Go(func() {
 		ballast := monitor.Ballast{FS: r.cfg.FS, LogStuck: func() bool { return r.node.Status().StuckFor > 0 }}
-		_ = r.node.SpareSpace(r.lacking()) // a log that catches up can fill the disk before the first round, which reports any failure
+		_ = r.node.SpareSpace(r.space.lacking()) // a log that catches up can fill the disk before the first round, which reports any failure
 		clock.Every(r.ctx, r.cfg.Clock, monitor.BallastEvery, func() {
-			if err := errors.Join(r.node.SpareSpace(r.lacking()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
+			if err := errors.Join(r.node.SpareSpace(r.space.lacking()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
 				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)
 			}
 		})
 	})
-	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.logCutter()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.space.logCutter(&r.snapshots.size)) })
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, strandedEvery, r.strandedSealer()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, r.cutEarly) })
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.askForSeals) })
@@ -85,7 +86,7 @@ func (r *Replica) watchSpace() {
 // askForSeals goes by the peers only while the server is sure and follows a leader, so that its log is a beginning of theirs.
 func (r *Replica) askForSeals() {
 	var through uint64
-	if s := r.raft.Load(); r.diskFull() && s.Sure && s.Leader != 0 && !s.Leading {
+	if s := r.raft.Load(); r.space.isFull() && s.Sure && s.Leader != 0 && !s.Leading {
 		stuckFor := r.node.Status().StuckFor
 		if stuckFor > 0 {
 			through = r.storage.LeaveToPeers()
@@ -95,7 +96,7 @@ func (r *Replica) askForSeals() {
 		}
 	}
 	r.space.sealedElsewhere.Store(through)
-	r.space.outrun.Store(through != 0 || r.space.outrun.Load() && r.diskFull())
+	r.space.outrun.Store(through != 0 || r.space.outrun.Load() && r.space.isFull())
 }
 
 func (r *Replica) cutEarly() {
@@ -115,31 +116,31 @@ func (r *Replica) checkDisk() {
 		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)
 		return
 	}
-	was, free := r.diskFull(), monitor.Unclaimed(report)
-	if r.free.Store(free - min(owed, free)); r.diskFull() != was {
+	was, free := r.space.isFull(), monitor.Unclaimed(report)
+	if r.space.free.Store(free - min(owed, free)); r.space.isFull() != was {
 		r.announce()
 	}
 }
 
 // logCutter returns what runs every freeEvery, to ask for a snapshot. The log goes only up to one,
 // and on a full disk no append comes to make it due.
-func (r *Replica) logCutter() func() {
+func (s *space) logCutter(snapshotSize *atomic.Int64) func() {
 	var last int64
 	quiet := 0
 	return func() {
-		if quiet++; r.space.appended.Load() != last {
-			last, quiet = r.space.appended.Load(), 0
+		if quiet++; s.appended.Load() != last {
+			last, quiet = s.appended.Load(), 0
 		}
-		if quiet >= quietRounds && r.diskFull() && last > 0 {
-			r.cutLogIfWorthIt(max(last, pinnedBytes))
-		} else if quiet >= quietRounds || r.diskFull() {
-			r.cutLogIfWorthIt(last)
+		if quiet >= quietRounds && s.isFull() && last > 0 {
+			s.cutLogIfWorthIt(max(last, pinnedBytes), snapshotSize.Load())
+		} else if quiet >= quietRounds || s.isFull() {
+			s.cutLogIfWorthIt(last, snapshotSize.Load())
 		}
 	}
 }
 
-func (r *Replica) cutLogIfWorthIt(bytes int64) {
-	if bytes >= max(worthFreeing, r.snapshots.size.Load()) {
-		r.space.freeLog.Store(true)
+func (s *space) cutLogIfWorthIt(bytes, snapshotSize int64) {
+	if bytes >= max(worthFreeing, snapshotSize) {
+		s.freeLog.Store(true)
 	}
 }

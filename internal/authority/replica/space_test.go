@@ -36,7 +36,7 @@ func TestEventsThatAreNotYetInRunsCountAsUsedSpace(t *testing.T) {
 	r := startAlone(t)
 	r.fillDisk(r.acquire("a"), 4)
 	r.until("they are counted", func() bool {
-		owed := monitor.BallastBelow - r.free.Load()
+		owed := monitor.BallastBelow - r.space.free.Load()
 		return owed >= 4<<20 && owed < 5<<20
 	})
 }
@@ -76,7 +76,7 @@ func TestEventsThatCompressWellDoNotStopAppendsOnADiskWithLittleRoom(t *testing.
 func TestEntriesWithNoAppendsHaveTheLogCutOnAFullDisk(t *testing.T) {
 	for free, want := range map[uint64]bool{monitor.Reserve: false, monitor.Reserve - 1: true} {
 		r := new(Replica)
-		r.free.Store(free)
+		r.space.free.Store(free)
 		for range worthFreeing / entryCost {
 			r.countLogged(consensus.Entry{Data: []byte("a renewal")}, new(state.Outcome))
 		}
@@ -89,7 +89,7 @@ func TestEntriesWithNoAppendsHaveTheLogCutOnAFullDisk(t *testing.T) {
 func TestAFullDiskHasItsLogCutForItsLastFewAppends(t *testing.T) {
 	r := new(Replica)
 	r.space.appended.Store(1 << 20)
-	round := r.logCutter()
+	round := r.space.logCutter(&r.snapshots.size)
 	for range quietRounds + 1 {
 		round()
 	}

@@ -36,7 +36,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	node, stored := r.node.Status(), r.stored()
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
-		Problem: r.ownProblem(node, stored), DiskFreeBytes: r.free.Load(),
+		Problem: r.ownProblem(node, stored), DiskFreeBytes: r.space.free.Load(),
 		SealedBytes: stored.Bytes, SealedEvents: stored.Events, Version: r.versions().Program.Release, Zone: r.cfg.Net.Zone(),
 	}
 	if node.Leading && !health.Judged {
@@ -81,7 +81,7 @@ func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) strin
 	if expired := r.cfg.Net.Expired(); expired != "" {
 		return expired
 	}
-	if r.diskFull() {
+	if r.space.isFull() {
 		return monitor.SpaceProblem(stored.Problem)
 	}
 	if node.StuckFor > sets.DiskHangsAfter && node.StuckOnRecord {

@@ -68,7 +68,7 @@ func (r *Replica) beginVerification(ages *pb.AgeRange) {
 		defer v.expiry.Stop()
 		defer cancel()
 		defer r.abort(snapshot)
-		if v.err = r.awaitQuestion(ctx, v); v.err != nil {
+		if v.err = v.awaitQuestion(ctx, r.cfg.Clock, r.erasure); v.err != nil {
 			return
 		} else if tooEarly {
 			v.err = errors.New("it was still taking over the data of cluster version 1: verify again")
@@ -85,9 +85,9 @@ func (r *Replica) beginVerification(ages *pb.AgeRange) {
 
 // awaitQuestion waits until somebody asks about a verification. Nobody will if its entry is an old one that a restarted
 // or lagging server has only now applied, so the trimmed events that it keeps must not hold up an erasure.
-func (r *Replica) awaitQuestion(ctx context.Context, v *verification) error {
+func (v *verification) awaitQuestion(ctx context.Context, c clock.Clock, erasure func() *pb.ErasureState) error {
 	for {
-		timeout, cancel := clock.WithTimeout(ctx, r.cfg.Clock, unwantedTimeout)
+		timeout, cancel := clock.WithTimeout(ctx, c, unwantedTimeout)
 		select {
 		case <-v.wanted:
 		case <-timeout.Done():
@@ -96,7 +96,7 @@ func (r *Replica) awaitQuestion(ctx context.Context, v *verification) error {
 		if wake.Fired(v.wanted) || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if e := r.erasure(); e.GetIndex() > v.index || e.GetDone() != e.GetIndex() {
+		if e := erasure(); e.GetIndex() > v.index || e.GetDone() != e.GetIndex() {
 			return errors.New("it was asked too late, and had given way to an erasure: verify again")
 		}
 	}

@@ -70,15 +70,14 @@ func (r *Replica) barrier(ctx context.Context) error {
 		return r.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
 	}
 	if err = r.waitApplied(ctx, index); err == nil {
-		r.freshUntil.Store(began + freshBeats)
-		r.barrierBegan.Store(&beganAt)
+		r.lastBarrier.note(began, beganAt)
 	}
 	return err
 }
 
 // keepingUp reports whether a barrier has passed lately.
 func (r *Replica) keepingUp() bool {
-	return r.raft.Load().Serving() && r.beats.Load() < r.freshUntil.Load() && r.passedLately()
+	return r.raft.Load().Serving() && r.lastBarrier.isFresh(r.beats.Load(), r.cfg.Clock)
 }
 
 func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
