@@ -27,7 +27,7 @@ var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 func backupOf(t *testing.T, cluster string, floor wire.Token, taken time.Time) *Backup {
 	t.Helper()
 	b := &Backup{Manifest: Manifest{Cluster: cluster, Time: taken}, State: state.New(nil)}
-	if err := b.State.Restored(floor); err != nil {
+	if err := b.State.Restore().Begin(floor); err != nil {
 		t.Fatal(err)
 	}
 	return b

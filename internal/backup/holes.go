@@ -60,12 +60,12 @@ func (b *Backup) AcceptLoss() {
 	var lost []uint32
 	for _, h := range b.Holes {
 		if lost = append(lost, uint32(h.Shard)); h.Gap {
-			b.State.RestoreGap()
+			b.State.Restore().NoteGap()
 		} else {
-			b.State.RestoreTrim(h.Shard, h.End)
+			b.State.Restore().Trim(h.Shard, h.End)
 		}
 	}
-	b.State.RestoreLoss(lost)
+	b.State.Restore().NoteLoss(lost)
 	b.accepted = true
 }
 

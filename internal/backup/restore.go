@@ -115,7 +115,7 @@ func (b *Backup) trimAsRuns() error {
 			if end := min(span.End, next); end > b.firstKept(span.Shard) {
 				b.Freed[string(b.State.AppendName(nil, span.Shard))] = end
 			}
-			b.State.RestoreTrim(span.Shard, min(span.End, next))
+			b.State.Restore().Trim(span.Shard, min(span.End, next))
 		}
 	})
 }
@@ -173,7 +173,7 @@ func (b *Backup) Place(nodes [][]*pb.SetMember) error {
 	for _, r := range b.runs {
 		sizes[r.set] += r.Bytes
 	}
-	return b.State.RestoreOnto(nodes, sizes, b.serversDrained)
+	return b.State.Restore().Onto(nodes, sizes, b.serversDrained)
 }
 
 // Unpack puts in a node's data folder the runs that it is to hold, or after OpenDeferred the order to fetch them.

@@ -41,7 +41,7 @@ func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 			return nil, 0, err
 		}
 	}
-	b.State.RestorePositions(func(cursor []byte) []byte { return query.MovePosition(cursor, b.Cluster, c.Cluster) })
+	b.State.Restore().MovePositions(func(cursor []byte) []byte { return query.MovePosition(cursor, b.Cluster, c.Cluster) })
 	return b.State, b.Index, b.Unpack(folder, c.ID)
 }
 

@@ -58,7 +58,7 @@ type block struct {
 // surveyFleets returns the fleets that are dealt by load and have several workers.
 func surveyFleets(view View, mt Meter) (fleets []*fleet) {
 	var surveys []state.PoolSurvey
-	view(func(m *state.Machine) { surveys = m.SurveyPools() })
+	view(func(m *state.Machine) { surveys = m.Survey().Pools() })
 	pools := map[string]*pool{}
 	for _, s := range surveys {
 		if s.ByLoad {

@@ -42,7 +42,7 @@ type blockLoad struct {
 // With returns the meter after one more span.
 func (mt Meter) With(view View, picks []Pick) Meter {
 	var pools []state.PoolSurvey
-	view(func(m *state.Machine) { pools = m.SurveyPools() })
+	view(func(m *state.Machine) { pools = m.Survey().Pools() })
 	span := map[string]*poolSpan{}
 	var groups []groupMeter
 	for _, p := range pools {
@@ -127,7 +127,7 @@ func surveyMembers(view View) (all []state.MemberSurvey) {
 	var some []state.MemberSurvey
 	for from, more := 0, true; more; from += atOnce {
 		some, more = some[:0], false
-		view(func(m *state.Machine) { some, more = m.SurveyMembers(some, from, atOnce) })
+		view(func(m *state.Machine) { some, more = m.Survey().Members(some, from, atOnce) })
 		all = append(all, some...) // growing it would hold up the appends
 	}
 	return all
@@ -141,7 +141,7 @@ func (mt Meter) Busiest(view View, pool string) (workers []*pb.PoolWorker) {
 		for some := range slices.Chunk(s.blocks, atOnce) {
 			view(func(m *state.Machine) {
 				for i, b := range some {
-					holders[i] = m.SurveyBlock(pool, b.block).Holder
+					holders[i] = m.Survey().Block(pool, b.block).Holder
 				}
 			})
 			for i, b := range some {

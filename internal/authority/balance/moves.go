@@ -86,7 +86,7 @@ func (f *fleet) surveySettled(ordinary float64) {
 		for some := range slices.Chunk(p.members, atOnce/16) {
 			f.view(func(m *state.Machine) {
 				for _, member := range some {
-					member.settled = each * float64(m.Settled(p.Name, member.Session))
+					member.settled = each * float64(m.Survey().Settled(p.Name, member.Session))
 				}
 			})
 		}
@@ -147,7 +147,7 @@ func (f *fleet) moveOddBlocks() {
 				continue
 			}
 			move := &pb.Rebalance_Move{From: from.Session, To: to.Session}
-			if f.view(func(m *state.Machine) { move.Block, ok = m.SpareBlock(p.Name, from.Session) }); ok {
+			if f.view(func(m *state.Machine) { move.Block, ok = m.Survey().SpareBlock(p.Name, from.Session) }); ok {
 				p.moves, takers = append(p.moves, move), takers[1:]
 				counts[from.worker]--
 				counts[to.worker]++

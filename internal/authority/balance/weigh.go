@@ -97,7 +97,7 @@ func (f *fleet) surveyBlocks(p *pool, numbers []uint32, measure func(uint32) est
 		blocks := make([]block, len(some))
 		f.view(func(m *state.Machine) {
 			for i, number := range some {
-				blocks[i].BlockSurvey = m.SurveyBlock(p.Name, number)
+				blocks[i].BlockSurvey = m.Survey().Block(p.Name, number)
 			}
 		})
 		for i := range blocks {

@@ -67,12 +67,12 @@ func (l *changeLog) after(have uint64) []change {
 }
 
 // forget drops the changes that a session has applied.
-func (m *Machine) forget(s *session, have uint64) {
+func (ss *sessionTable) forget(s *session, have uint64) {
 	l := &s.log
 	rest := l.after(have)
 	if l.refused > 0 {
 		for _, c := range l.changes[:len(l.changes)-len(rest)] {
-			m.countRefused(s, -c.refusal.size())
+			ss.countRefused(s, -c.refusal.size())
 		}
 		clear(l.changes[:len(l.changes)-len(rest)])
 	}
@@ -108,20 +108,20 @@ func (m *Machine) record(s *session, c change) {
 	m.notice(s)
 }
 
-func (m *Machine) keep(s *session, c change) {
+func (ss *sessionTable) keep(s *session, c change) {
 	s.log.changes = append(s.log.changes, c)
-	m.countRefused(s, c.refusal.size())
+	ss.countRefused(s, c.refusal.size())
 }
 
-func (m *Machine) countRefused(s *session, size int) {
+func (ss *sessionTable) countRefused(s *session, size int) {
 	if size == 0 {
 		return
 	}
-	if m.refused == nil {
-		m.refused = map[uint64]int{}
+	if ss.refused == nil {
+		ss.refused = map[uint64]int{}
 	}
 	s.log.refused += size
-	m.refused[s.key] += size
+	ss.refused[s.key] += size
 }
 
 func (m *Machine) refuse(s *session, shard, pool string, why error) {

@@ -172,7 +172,7 @@ func TestReadsNeedMarksAfterARecoveryOrARestore(t *testing.T) {
 			r := newRig(t)
 			r.m.BeginAt(v)
 			if event == "restore" {
-				if err := r.m.Restored(1000); err != nil {
+				if err := r.m.Restore().Begin(1000); err != nil {
 					t.Fatal(err)
 				}
 			}

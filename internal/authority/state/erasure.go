@@ -99,4 +99,4 @@ func (ts *setTable) ErasureOf(set wire.SetID) *pb.ErasureState {
 }
 
 // MayHaveErasedAt is ErasureAsked for backups. A recovery counts too, since it may have lost an erasure that had ended.
-func (m *Machine) MayHaveErasedAt() uint64 { return max(m.ErasureAsked(), m.recovery.GetIndex()) }
+func (ts *setTable) MayHaveErasedAt() uint64 { return max(ts.ErasureAsked(), ts.recovery.GetIndex()) }

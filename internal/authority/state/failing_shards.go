@@ -128,8 +128,8 @@ func (m *Machine) nextServing(from *holding) (next *holding) {
 }
 
 // failingShards counts the shards, blocks and shares of active pools whose handlers have failed at each worker that was tried.
-func (m *Machine) failingShards() (n int) {
-	for _, p := range m.pools {
+func (ps *poolTable) failingShards() (n int) {
+	for _, p := range ps.pools {
 		n += p.failing * one(p.active())
 	}
 	return n

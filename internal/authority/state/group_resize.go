@@ -129,8 +129,8 @@ func (m *Machine) CursorsAfterResize(group string) (kept, dropped [][][]byte) {
 // Resized says whether the group has another number of shares than at its creation.
 func (g *Group) Resized() bool { return g.firstShares != 0 && g.firstShares != g.Shares }
 
-func (m *Machine) appendResizes(b []byte) []byte {
-	for _, p := range m.pools {
+func (ps *poolTable) appendResizes(b []byte) []byte {
+	for _, p := range ps.pools {
 		if p.group != nil {
 			b = varint.Append(b, uint64(p.group.firstShares), uint64(len(p.group.Earlier)))
 			for _, cursors := range p.group.Earlier {
@@ -144,8 +144,8 @@ func (m *Machine) appendResizes(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readResizes(d *decoder) {
-	for _, p := range m.pools {
+func (ps *poolTable) readResizes(d *decoder) {
+	for _, p := range ps.pools {
 		if p.group != nil {
 			p.group.firstShares = uint32(d.upTo(maxShares))
 			for range d.upTo(maxShares) {
@@ -159,8 +159,8 @@ func (m *Machine) readResizes(d *decoder) {
 	}
 }
 
-func (m *Machine) appendResizePauses(b []byte) []byte {
-	for _, p := range m.pools {
+func (ps *poolTable) appendResizePauses(b []byte) []byte {
+	for _, p := range ps.pools {
 		if p.group != nil && !p.active() {
 			b = varint.Append(b, uint64(p.group.resumeAt))
 		}
@@ -168,8 +168,8 @@ func (m *Machine) appendResizePauses(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readResizePauses(d *decoder) {
-	for _, p := range m.pools {
+func (ps *poolTable) readResizePauses(d *decoder) {
+	for _, p := range ps.pools {
 		if p.group != nil && !p.active() {
 			p.group.resumeAt = d.duration()
 		}

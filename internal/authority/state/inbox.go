@@ -206,8 +206,8 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 	return &pb.Response{Body: &pb.Response_Inbox{Inbox: found}}, nil
 }
 
-func (m *Machine) appendInboxes(b []byte) []byte {
-	for _, p := range m.pools {
+func (ps *poolTable) appendInboxes(b []byte) []byte {
+	for _, p := range ps.pools {
 		if b = varint.Append(b, uint64(one(p.inbox != nil))); p.inbox != nil {
 			b = p.inbox.appendTo(b)
 		}
@@ -215,8 +215,8 @@ func (m *Machine) appendInboxes(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readInboxes(d *decoder) {
-	for _, p := range m.pools {
+func (ps *poolTable) readInboxes(d *decoder) {
+	for _, p := range ps.pools {
 		if d.bool() && d.require(p.size == p.block && p.inner == nil && p.outer == nil && p.group == nil, "an inbox is not valid") {
 			p.makeInbox()
 			p.inbox.read(d)

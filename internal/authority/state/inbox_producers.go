@@ -120,10 +120,10 @@ func (ps *producers) linkNewest(place uint32) {
 
 // doubtPublishes follows the loss of some streams' events. An inbox does not know whose those were, so it confirms no repeat of
 // any event that it has had so far. See journal/bugs/lost-events-that-are-published-again-pass-for-repeats.md.
-func (m *Machine) doubtPublishes(lost []uint32) {
+func (ps *poolTable) doubtPublishes(lost []uint32) {
 	done := map[*pool]bool{}
 	for _, id := range lost {
-		if p, _ := m.poolOf(wire.ShardID(id)); p != nil && p.inbox != nil && !done[p] {
+		if p, _ := ps.poolOf(wire.ShardID(id)); p != nil && p.inbox != nil && !done[p] {
 			for i := range p.inbox.records {
 				p.inbox.records[i].doubted = p.inbox.records[i].next
 			}
@@ -161,8 +161,8 @@ func (ps *producers) read(d *decoder) {
 }
 
 // allProducers yields the records of all inboxes.
-func (m *Machine) allProducers(yield func(*inboxState, *producer) bool) {
-	for _, p := range m.pools {
+func (ps *poolTable) allProducers(yield func(*inboxState, *producer) bool) {
+	for _, p := range ps.pools {
 		for i := 1; p.inbox != nil && i < len(p.inbox.records); i++ {
 			if !yield(p.inbox, &p.inbox.records[i]) {
 				return
@@ -171,16 +171,16 @@ func (m *Machine) allProducers(yield func(*inboxState, *producer) bool) {
 	}
 }
 
-func (m *Machine) appendRunningSums(b []byte) []byte {
-	for in, p := range m.allProducers {
+func (ps *poolTable) appendRunningSums(b []byte) []byte {
+	for in, p := range ps.allProducers {
 		opening := in.openings[p.id]
 		b = append(varint.Append(b, p.sum, p.doubted, uint64(len(opening))), opening...)
 	}
 	return b
 }
 
-func (m *Machine) readRunningSums(d *decoder) {
-	for in, p := range m.allProducers {
+func (ps *poolTable) readRunningSums(d *decoder) {
+	for in, p := range ps.allProducers {
 		p.sum, p.doubted = d.any(), d.upTo(p.next)
 		if opening := d.bytes(inbox.MaxOpeningBytes); len(opening) > 0 {
 			in.openings[p.id] = inbox.Opening(opening)
@@ -188,15 +188,15 @@ func (m *Machine) readRunningSums(d *decoder) {
 	}
 }
 
-func (m *Machine) appendLastPublishes(b []byte) []byte {
-	for _, p := range m.allProducers {
+func (ps *poolTable) appendLastPublishes(b []byte) []byte {
+	for _, p := range ps.allProducers {
 		b = varint.Append(b, p.last.number, p.last.sumBefore, uint64(p.last.eventBefore))
 	}
 	return b
 }
 
-func (m *Machine) readLastPublishes(d *decoder) {
-	for _, p := range m.allProducers {
+func (ps *poolTable) readLastPublishes(d *decoder) {
+	for _, p := range ps.allProducers {
 		p.last = lastPublish{d.upTo(p.next), d.any(), d.uint32()}
 	}
 }

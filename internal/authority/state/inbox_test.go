@@ -160,7 +160,7 @@ func TestAnInboxThatHasLostEventsConfirmsNoEarlierRepeat(t *testing.T) {
 	if got := repeatAfterLoss(t, version.V6, acceptLossOf(0)); got != wire.Conflict {
 		t.Errorf("after an accepted loss, the repeat is %v", got)
 	}
-	if got := repeatAfterLoss(t, version.V5, func(r *rig) { r.m.RestoreLoss([]uint32{0}) }); got != wire.Conflict {
+	if got := repeatAfterLoss(t, version.V5, func(r *rig) { r.m.Restore().NoteLoss([]uint32{0}) }); got != wire.Conflict {
 		t.Errorf("after a restore with a loss, the repeat is %v", got)
 	}
 	if got := repeatAfterLoss(t, version.V6, acceptLossOf(1)); got != wire.Repeated {

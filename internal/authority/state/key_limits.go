@@ -43,13 +43,13 @@ func (m *Machine) countNewStream(key uint64) {
 }
 
 // checkLimits says why a key may not set some limits. Only one that may do everything can, or a tenant's admin could lift its own.
-func (m *Machine) checkLimits(by uint64, limits *pb.KeyLimits) error {
+func (kr *keyring) checkLimits(by uint64, limits *pb.KeyLimits) error {
 	if rate := limits.GetBytesPerSecond(); rate != 0 && rate < minBytesPerSecond {
 		return invalid("a limit of %d bytes a second is below the least, which is 1KiB: give 0 for none", rate)
 	} else if limits == nil {
 		return nil
 	}
-	return m.Authorize(by, pb.Role_ROLE_ADMIN, "")
+	return kr.Authorize(by, pb.Role_ROLE_ADMIN, "")
 }
 
 func (m *Machine) limitCommand(by uint64, r *pb.LimitKeyRequest) adminCommand {
@@ -100,17 +100,17 @@ func (kr *keyring) withStreams(k *pb.Key) *pb.Key {
 	return k
 }
 
-func (m *Machine) appendStreamCounts(b []byte) []byte {
-	b = varint.Append(b, uint64(len(m.streamsOf)))
-	for _, id := range slices.Sorted(maps.Keys(m.streamsOf)) {
-		b = varint.Append(b, id, m.streamsOf[id])
+func (kr *keyring) appendStreamCounts(b []byte) []byte {
+	b = varint.Append(b, uint64(len(kr.streamsOf)))
+	for _, id := range slices.Sorted(maps.Keys(kr.streamsOf)) {
+		b = varint.Append(b, id, kr.streamsOf[id])
 	}
 	return b
 }
 
-func (m *Machine) readStreamCounts(d *decoder) {
+func (kr *keyring) readStreamCounts(d *decoder) {
 	for range d.upTo(maxKeys) {
 		id := d.count()
-		m.streamsOf[id] = d.count()
+		kr.streamsOf[id] = d.count()
 	}
 }

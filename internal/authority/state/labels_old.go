@@ -47,12 +47,12 @@ func (all *Stretches) Survey(after uint64) *pb.LabelSurvey {
 
 // Unsurveyed returns the part of the log from before version 4 whose labels have yet to be read: above after, through
 // through. That is empty once all are known, and while the cluster has an earlier version.
-func (m *Machine) Unsurveyed() (after, through uint64) {
-	through = max(m.notedFrom, 1) - 1
-	if len(m.stretches) > 0 {
-		through = min(through, m.stretches[0].After)
+func (n *logNotes) Unsurveyed() (after, through uint64) {
+	through = max(n.notedFrom, 1) - 1
+	if len(n.stretches) > 0 {
+		through = min(through, n.stretches[0].After)
 	}
-	return m.Surveyed(), through
+	return n.Surveyed(), through
 }
 
 // Surveyed returns the index through which the labels from before version 4 are known.

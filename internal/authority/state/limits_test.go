@@ -119,7 +119,7 @@ func TestLaggingServerDoesNotEndSessions(t *testing.T) {
 
 func TestTokensStayExactOverManyRestores(t *testing.T) {
 	r, restores := newRig(t), 0
-	for ; r.m.Restored(r.m.TokenCeiling()) == nil; restores++ {
+	for ; r.m.Restore().Begin(r.m.TokenCeiling()) == nil; restores++ {
 		u := r.must(&pb.AcquireRequest{Session: r.open(1), Counter: 1, Shards: []string{"s"}}).GetUpdate()
 		if token := u.Changes[0].Token; token != uint64(restores+1)*tokenSpan+1 || r.m.TokenCeiling() >= 1<<53 {
 			t.Fatalf("restore %d gave token %d", restores, token)

@@ -12,24 +12,29 @@ import (
 // maxListedLosses bounds the digests. The last place is for a 0, which stands for all further ones.
 const maxListedLosses = 64
 
-// ListedLosses returns the digests of the lists that have been shown since a loss was last accepted. The caller must not change them.
-func (m *Machine) ListedLosses() []uint64 { return m.listedLosses }
+type lossLists struct {
+	// listedLosses is replaced, and never changed in place.
+	listedLosses []uint64
+}
 
-func (m *Machine) noteListedLoss(digest uint64) {
-	if digest == 0 || len(m.listedLosses) == maxListedLosses || slices.Contains(m.listedLosses, digest) {
+// ListedLosses returns the digests of the lists that have been shown since a loss was last accepted. The caller must not change them.
+func (ll *lossLists) ListedLosses() []uint64 { return ll.listedLosses }
+
+func (ll *lossLists) noteListedLoss(digest uint64) {
+	if digest == 0 || len(ll.listedLosses) == maxListedLosses || slices.Contains(ll.listedLosses, digest) {
 		return
-	} else if len(m.listedLosses) == maxListedLosses-1 {
+	} else if len(ll.listedLosses) == maxListedLosses-1 {
 		digest = 0
 	}
-	m.listedLosses = append(slices.Clip(m.listedLosses), digest)
+	ll.listedLosses = append(slices.Clip(ll.listedLosses), digest)
 }
 
-func (m *Machine) appendListedLosses(b []byte) []byte {
-	return varint.Append(varint.Append(b, uint64(len(m.listedLosses))), m.listedLosses...)
+func (ll *lossLists) appendListedLosses(b []byte) []byte {
+	return varint.Append(varint.Append(b, uint64(len(ll.listedLosses))), ll.listedLosses...)
 }
 
-func (m *Machine) readListedLosses(d *decoder) {
+func (ll *lossLists) readListedLosses(d *decoder) {
 	for range d.upTo(maxListedLosses) {
-		m.listedLosses = append(m.listedLosses, d.any())
+		ll.listedLosses = append(ll.listedLosses, d.any())
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Batch.Apply, Restored and
+// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Batch.Apply, a Restore and
 // the snapshot methods write, so the others may share a read lock.
 type Machine struct {
 	step        // the last entry, or the one being applied
@@ -39,12 +39,11 @@ type Machine struct {
 	logNotes
 	epochBook
 	leaseWait
+	lossLists
 	names    names
 	stamps   stampBook
 	refiling refiling
 	leases   int // shards in a writable phase
-	// listedLosses is replaced, and never changed in place.
-	listedLosses []uint64
 
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
 	upgraded uint64

@@ -20,13 +20,13 @@ func (m *Machine) addPlaces(news *pb.ArchivePlaces) {
 	}
 }
 
-func (m *Machine) appendPlaces(b []byte) []byte {
-	coded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m.places) // its text was checked when the entry was parsed
+func (ts *setTable) appendPlaces(b []byte) []byte {
+	coded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(ts.places) // its text was checked when the entry was parsed
 	return append(binary.AppendUvarint(b, uint64(len(coded))), coded...)
 }
 
-func (m *Machine) readPlaces(d *decoder) {
+func (ts *setTable) readPlaces(d *decoder) {
 	read := new(pb.ArchivePlaces)
 	d.require(proto.Unmarshal(d.bytes(large), read) == nil, "the archive's places cannot be parsed")
-	m.places = sets.MergePlaces(nil, read.GetPlaces()...)
+	ts.places = sets.MergePlaces(nil, read.GetPlaces()...)
 }

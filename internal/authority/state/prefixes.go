@@ -65,8 +65,8 @@ func (m *Machine) setGroupPrefix(g *Group, text string) {
 
 // checkLending says why a key that may join a pool may not read through it. A group lends its streams to
 // such keys, but one that was given no prefix would lend the whole cluster by an oversight.
-func (m *Machine) checkLending(key uint64, p *pool) error {
-	if p.group == nil || p.group.Prefix != "" || m.Authorize(key, pb.Role_ROLE_READ, "") == nil {
+func (kr *keyring) checkLending(key uint64, p *pool) error {
+	if p.group == nil || p.group.Prefix != "" || kr.Authorize(key, pb.Role_ROLE_READ, "") == nil {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_DENIED, "the group %q has no prefix, so only keys that have none can consume it: "+

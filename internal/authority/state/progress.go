@@ -68,14 +68,15 @@ func (p *pool) appendProgress(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readProgress(d *decoder, p *pool) {
+func (ld *loader) readProgress(p *pool) {
+	d := ld.from
 	for n := d.upTo(MaxShards); n > 0 && d.ok(); n-- {
-		p.cursorTimes = append(p.cursorTimes, time.Duration(d.upTo(uint64(m.clock.now))))
+		p.cursorTimes = append(p.cursorTimes, time.Duration(d.upTo(uint64(ld.clock.now))))
 	}
 	if g := p.group; g != nil {
 		g.trimsSkipped = d.any()
 		for range d.upTo(maxSkipped) {
-			g.skipped = append(g.skipped, eventID{wire.ShardID(d.below(m.shardCount)), wire.Seq(d.count())})
+			g.skipped = append(g.skipped, eventID{wire.ShardID(d.below(ld.shardCount)), wire.Seq(d.count())})
 		}
 	}
 }

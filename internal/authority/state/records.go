@@ -43,65 +43,67 @@ func (m *Machine) appendHead(b []byte) []byte {
 	return m.appendSections(b)
 }
 
-func (m *Machine) readHead(d *decoder) counts {
-	m.index, m.drift, m.floor, m.tickets = d.any(), int64(d.upTo(maxDriftPPM)), d.token(), d.count()
-	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.duration()}
-	m.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
+func (ld *loader) readHead() counts {
+	d := ld.from
+	ld.index, ld.drift, ld.floor, ld.tickets = d.any(), int64(d.upTo(maxDriftPPM)), d.token(), d.count()
+	ld.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.duration()}
+	ld.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
 	n := counts{keys: d.count(), rules: d.upTo(maxRules), runs: d.count(), slots: d.upTo(maxSessions)}
-	m.shardCount = int(d.upTo(MaxShards))
+	ld.shardCount = int(d.upTo(MaxShards))
 	for range d.upTo(maxPools) {
 		name, block := d.name(), uint32(d.upTo(MaxShards))
-		if !d.require(m.poolsBy[name] == nil && len(name) <= maxPoolName && block > 0, "a pool is not valid") {
+		if !d.require(ld.poolsBy[name] == nil && len(name) <= maxPoolName && block > 0, "a pool is not valid") {
 			break
 		}
-		p := m.addPool(name, block)
+		p := ld.addPool(name, block)
 		p.maxPerWorker, p.delay, p.grants = d.uint32(), time.Duration(d.uint32())*time.Millisecond, d.count()
 		p.warmUp, p.settling = debounce{d.duration(), d.duration()}, debounce{d.duration(), d.duration()}
 		if d.version >= 2 {
 			p.recallAt, p.probationUntil = d.duration(), d.duration()
 			if d.bool() && d.require(p.number > 0, "blocks belong to no pool") {
-				m.pools[p.number-1].setInner(p)
+				ld.pools[p.number-1].setInner(p)
 			}
 			p.adoptedToken, p.state, p.toRecall = d.token(), pb.PoolState(d.upTo(uint64(pb.PoolState_POOL_STATE_RETIRED))), d.uint32()
 			if d.bool() {
-				p.group = &Group{Prefix: d.prefix(d.text(wire.MaxNameBytes + 1)), Shares: uint32(d.upTo(maxShares)), FromNow: d.bool(), Index: d.upTo(m.index), Created: d.duration()}
+				p.group = &Group{Prefix: d.prefix(d.text(wire.MaxNameBytes + 1)), Shares: uint32(d.upTo(maxShares)), FromNow: d.bool(), Index: d.upTo(ld.index), Created: d.duration()}
 			}
 		}
 		if d.version >= 3 {
-			m.readProgress(d, p)
+			ld.readProgress(p)
 		}
 	}
-	m.nextPool = int(d.below(max(len(m.pools), 1)))
-	m.readExtents(d)
-	m.checkBlocks(d)
+	ld.nextPool = int(d.below(max(len(ld.pools), 1)))
+	ld.readExtents()
+	ld.checkBlocks(d)
 	if d.version >= 2 {
-		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
-		m.upgraded = d.upTo(m.index)
+		ld.rulesVersion, ld.stamps.issued, ld.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
+		ld.upgraded = d.upTo(ld.index)
 	}
 	if d.version >= 3 {
-		m.version = uint8(d.upTo(1<<8 - 1))
+		ld.version = uint8(d.upTo(1<<8 - 1))
 	} else {
-		m.version = wire.FirstEntryVersion + uint8(one(m.upgraded != 0))
+		ld.version = wire.FirstEntryVersion + uint8(one(ld.upgraded != 0))
 	}
-	m.readSections(d)
+	ld.readSections(d)
 	return n
 }
 
-func (m *Machine) readExtents(d *decoder) {
+func (ld *loader) readExtents() {
+	d := ld.from
 	end := uint64(0)
 	for range d.upTo(maxExtents) {
-		pool, id, count := d.below(len(m.pools)), d.upTo(MaxShards), d.upTo(MaxShards)
-		if !d.require(id >= end && count > 0 && id+count <= uint64(m.shardCount), "a pool's shards are out of range") {
+		pool, id, count := d.below(len(ld.pools)), d.upTo(MaxShards), d.upTo(MaxShards)
+		if !d.require(id >= end && count > 0 && id+count <= uint64(ld.shardCount), "a pool's shards are out of range") {
 			return
 		}
-		e := extent{pool: m.pools[pool], id: wire.ShardID(id), index: m.pools[pool].size, count: uint32(count)}
+		e := extent{pool: ld.pools[pool], id: wire.ShardID(id), index: ld.pools[pool].size, count: uint32(count)}
 		if d.version >= 2 {
-			e.index, e.adopted = d.uint32(), d.upTo(m.index)
+			e.index, e.adopted = d.uint32(), d.upTo(ld.index)
 		}
-		m.addExtent(e)
+		ld.addExtent(e)
 		end = id + count
 	}
-	for _, p := range m.pools {
+	for _, p := range ld.pools {
 		slices.SortFunc(p.extents, func(a, b extent) int { return cmp.Compare(a.index, b.index) })
 		next := uint32(0)
 		for _, e := range p.extents {
@@ -143,19 +145,20 @@ func peekShard(record []byte) (token wire.Token, first wire.Seq) {
 	return wire.Token(v[0]), wire.Seq(v[3]) + 1
 }
 
-func (m *Machine) readShard(d *decoder, id wire.ShardID) {
+func (ld *loader) readShard(id wire.ShardID) {
+	d := ld.from
 	token := d.token()
 	if token == 0 {
 		return
 	}
-	sh, last := m.editShard(id), d.count()
+	sh, last := ld.editShard(id), d.count()
 	sh.token, sh.last, sh.before = token, wire.Seq(last), wire.Seq(d.upTo(last))
 	trimmed := wire.Seq(d.upTo(last))
 	sh.holder, sh.pos, sh.granted, sh.appended = sessionID(d.uint32()), d.uint32(), d.uint32(), d.count()
 	if trimmed > 0 && d.version >= 2 {
-		m.loadTrim(id, trimmed, d.upTo(m.index))
+		ld.loadTrim(id, trimmed, d.upTo(ld.index))
 	} else if trimmed > 0 {
-		m.loadTrim(id, trimmed, 0)
+		ld.loadTrim(id, trimmed, 0)
 	}
 	marked := phase(d.below(int(phases) * (1 + one(d.version >= 2)))) // it is raised by phases if a save follows
 	sh.phase, sh.strikes = marked%phases, uint8(d.upTo(everywhere))
@@ -163,10 +166,10 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
 	}
 	if marked >= phases {
-		*m.saves.at(uint32(id)) = lastSave{next: wire.Seq(d.upTo(last + 1)), number: d.upTo(wire.MaxSave), sum: d.any()}
+		*ld.saves.at(uint32(id)) = lastSave{next: wire.Seq(d.upTo(last + 1)), number: d.upTo(wire.MaxSave), sum: d.any()}
 	}
-	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
-	d.require((sh.phase == vacant) == (sh.holder == 0) && (!sh.byName() || sh.phase != vacant && m.extentOf(id) != nil), "a shard's phase does not match its holder")
+	ld.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
+	d.require((sh.phase == vacant) == (sh.holder == 0) && (!sh.byName() || sh.phase != vacant && ld.extentOf(id) != nil), "a shard's phase does not match its holder")
 }
 
 // appendSession writes one byte for a free id.
@@ -213,13 +216,14 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 	return b
 }
 
-func (m *Machine) readSession(d *decoder, at sessionID) *session {
+func (ld *loader) readSession(at sessionID) *session {
+	d := ld.from
 	secret := wire.Secret(d.any())
 	if secret == 0 {
 		return nil
 	}
-	s, now := newSession(at), uint64(m.clock.now)
-	s.secret, s.opened, s.key = secret, d.any(), d.upTo(m.lastKey())
+	s, now := newSession(at), uint64(ld.clock.now)
+	s.secret, s.opened, s.key = secret, d.any(), d.upTo(ld.lastKey())
 	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
 	s.heard, s.unacknowledgedFor, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
 	overdue, flags := d.bool(), d.below(2+2*one(d.version >= 4))
@@ -227,15 +231,15 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 	if d.version >= 3 {
 		s.bypassed = d.duration()
 	}
-	m.setOverdue(s, overdue)
+	ld.setOverdue(s, overdue)
 	d.require(s.lease >= wire.MinLease && s.lease <= wire.MaxLease && (!s.ended || !overdue), "a session's lease is not valid")
 
 	for range d.upTo(maxPools) {
-		pool, member := d.below(len(m.pools)), d.bool()
-		if !d.ok() || !d.require(s.holdingIn(m.pools[pool]) == nil && (!s.ended || !member), "a session's pools are not valid") {
+		pool, member := d.below(len(ld.pools)), d.bool()
+		if !d.ok() || !d.require(s.holdingIn(ld.pools[pool]) == nil && (!s.ended || !member), "a session's pools are not valid") {
 			break
 		}
-		h := &holding{session: s, pool: m.pools[pool], member: member}
+		h := &holding{session: s, pool: ld.pools[pool], member: member}
 		if d.version >= 2 {
 			h.since, h.onProbation, h.penalty, h.failingUntil = time.Duration(d.upTo(now)), d.bool(), d.duration(), d.duration()
 		}
@@ -243,35 +247,35 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 			h.elsewhere, h.sparedUntil = int(d.upTo(MaxWeight)), d.duration()
 		}
 		s.holdings = append(s.holdings, h)
-		m.pools[pool].members += one(member)
+		ld.pools[pool].members += one(member)
 	}
 	for range d.upTo(maxWaitsPerSession) {
-		id, ticket := wire.ShardID(d.below(m.shardCount)), d.upTo(m.tickets)
+		id, ticket := wire.ShardID(d.below(ld.shardCount)), d.upTo(ld.tickets)
 		earlier := s.waiting[id]
 		inOrder := len(earlier) == 0 || d.version >= 4 && earlier[len(earlier)-1] < ticket
-		if !d.require(ticket != 0 && inOrder && m.shard(id).phase != vacant, "a queue is not valid") {
+		if !d.require(ticket != 0 && inOrder && ld.shard(id).phase != vacant, "a queue is not valid") {
 			break
 		}
-		m.addWaiter(s, id, ticket)
+		ld.addWaiter(s, id, ticket)
 	}
 	for n := d.count(); n > 0 && d.ok(); n-- {
-		t := timer{at: d.duration(), token: d.token(), shard: wire.ShardID(d.below(m.shardCount)), phase: phase(d.below(int(phases)))}
+		t := timer{at: d.duration(), token: d.token(), shard: wire.ShardID(d.below(ld.shardCount)), phase: phase(d.below(int(phases)))}
 		if d.version >= 4 {
 			t.extended = time.Duration(d.upTo(uint64(longestFlush * s.lease)))
 		}
-		d.require(t.phase >= held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
+		d.require(t.phase >= held && !s.ended && (!ld.pending(t) || ld.shard(t.shard).holder == at), "a timer is not valid")
 		s.timers.add(t)
 	}
 	if d.version >= 4 {
-		s.compared, s.unsent = d.upTo(m.index), d.count()
+		s.compared, s.unsent = d.upTo(ld.index), d.count()
 	}
 	if d.version >= 5 {
-		m.setCalledUntil(s, d.duration())
+		ld.setCalledUntil(s, d.duration())
 		d.require(!s.ended || !s.called(), "a session that has ended has a roll call")
 	}
 	s.log.forgotten = d.count()
 	for n := d.count(); n > 0 && d.ok(); n-- {
-		m.keep(s, m.readChange(d))
+		ld.keep(s, ld.readChange())
 	}
 	return s
 }
@@ -285,7 +289,8 @@ func appendChange(b []byte, c *change) []byte {
 	return appendBytes(varint.Append(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next), uint64(one(c.byName))), c.cursor)
 }
 
-func (m *Machine) readChange(d *decoder) change {
+func (ld *loader) readChange() change {
+	d := ld.from
 	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_RETIRED)))
 	switch kind {
 	case pb.Change_KIND_REFUSED, pb.Change_KIND_RETIRED:
@@ -293,6 +298,6 @@ func (m *Machine) readChange(d *decoder) change {
 	case pb.Change_KIND_ROLL_CALL:
 		return change{kind: kind}
 	}
-	return change{kind: kind, shard: wire.ShardID(d.below(m.shardCount)), token: d.token(), next: wire.Seq(d.count()),
+	return change{kind: kind, shard: wire.ShardID(d.below(ld.shardCount)), token: d.token(), next: wire.Seq(d.count()),
 		byName: d.version >= 2 && d.bool(), cursor: string(d.bytes(wire.MaxCursorBytes))}
 }

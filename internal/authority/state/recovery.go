@@ -98,7 +98,7 @@ func (m *Machine) mayOpenSessions() error {
 }
 
 // RecoveryFloor is below every token since the latest vouch, or 0.
-func (m *Machine) RecoveryFloor() wire.Token { return m.recoveryFloor }
+func (n *logNotes) RecoveryFloor() wire.Token { return n.recoveryFloor }
 
 // HighestFloor leaves room for a cluster's tokens.
 const HighestFloor wire.Token = tokenLimit - tokenSpan

@@ -11,18 +11,18 @@ import (
 const renewalsAhead = 32
 
 // fetchRenewers follows one pointer of each session in each pass, so that the misses overlap.
-func (m *Machine) fetchRenewers(commands []*pb.Request) {
+func (ss *sessionTable) fetchRenewers(commands []*pb.Request) {
 	sessions := make([]*session, 0, renewalsAhead)
 	for _, r := range commands {
-		if s := m.bySecret[wire.Secret(r.GetRenew().GetSession().GetSecret())]; s != nil {
+		if s := ss.bySecret[wire.Secret(r.GetRenew().GetSession().GetSecret())]; s != nil {
 			sessions = append(sessions, s)
 			prefetch.Of(s).Fetch()
 		}
 	}
 	for _, s := range sessions {
 		prefetch.Of(&s.holdings[len(s.holdings)-1]).Fetch()
-		prefetch.Of(&m.sessions[s.id]).Fetch()
-		prefetch.Of(&m.writers[s.id]).Fetch()
+		prefetch.Of(&ss.sessions[s.id]).Fetch()
+		prefetch.Of(&ss.writers[s.id]).Fetch()
 		prefetch.Of(s.scheduleAt).Fetch()
 	}
 	for _, s := range sessions {

@@ -27,14 +27,14 @@ func (m *Machine) allEpochs() epoch.Chain {
 }
 
 // restoreEpochs must come before the floor is raised.
-func (m *Machine) restoreEpochs(floor wire.Token) {
+func (re Restore) restoreEpochs(floor wire.Token) {
 	var kept epoch.Chain
-	for _, e := range m.allEpochs() {
+	for _, e := range re.m.allEpochs() {
 		kept = kept.With(e)
 	}
-	m.epochBook = epochBook{restoredEpochs: kept.With(restoreAt(m.index, floor))}
+	re.m.epochBook = epochBook{restoredEpochs: kept.With(restoreAt(re.m.index, floor))}
 }
 
-func (m *Machine) appendRestoredEpochs(b []byte) []byte { return appendChain(b, m.restoredEpochs) }
+func (b *epochBook) appendRestoredEpochs(to []byte) []byte { return appendChain(to, b.restoredEpochs) }
 
-func (m *Machine) readRestoredEpochs(d *decoder) { m.restoredEpochs = readChain(d) }
+func (b *epochBook) readRestoredEpochs(d *decoder) { b.restoredEpochs = readChain(d) }

@@ -11,7 +11,7 @@ import (
 
 // restore also begins the new cluster's first epoch.
 func (r *rig) restore(floor wire.Token) {
-	if err := r.m.Restored(floor); err != nil {
+	if err := r.m.Restore().Begin(floor); err != nil {
 		r.tb.Fatal(err)
 	}
 	r.m.BeginAt(version.V6)

@@ -40,9 +40,9 @@ func (m *Machine) callRoll(s *session, lastRenewal uint64) error {
 }
 
 // noteAnswer ends a roll call that a renewal has acknowledged, whatever its number: the dead copy may have used that already.
-func (m *Machine) noteAnswer(s *session) {
+func (ss *sessionTable) noteAnswer(s *session) {
 	if s.called() && !slices.ContainsFunc(s.log.changes, func(c change) bool { return c.kind == pb.Change_KIND_ROLL_CALL }) {
-		m.setCalledUntil(s, 0)
+		ss.setCalledUntil(s, 0)
 	}
 }
 

@@ -81,8 +81,8 @@ func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
 		confirm: func() (*pb.Response, error) { return nil, m.checkRule(r.GetKeyId(), rule) }}
 }
 
-func (m *Machine) checkRule(key uint64, r *pb.RetentionRule) error {
-	if err := m.AuthorizePrefix(key, pb.Role_ROLE_ADMIN, scopeOf(r)); err != nil {
+func (kr *keyring) checkRule(key uint64, r *pb.RetentionRule) error {
+	if err := kr.AuthorizePrefix(key, pb.Role_ROLE_ADMIN, scopeOf(r)); err != nil {
 		return err
 	}
 	if r.GetIsPrefix() {

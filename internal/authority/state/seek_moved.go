@@ -26,8 +26,8 @@ func (m *Machine) CheckEmptyPosition(group string, share uint32) error {
 		"if you want those, run `driftproof group seek %[1]s --start`, and otherwise give the consumer a new group with --from-now", group)
 }
 
-func (m *Machine) appendGroupMoves(b []byte) []byte {
-	for _, p := range m.pools {
+func (ps *poolTable) appendGroupMoves(b []byte) []byte {
+	for _, p := range ps.pools {
 		if p.group != nil {
 			b = varint.Append(b, uint64(one(p.group.moved)))
 		}
@@ -35,8 +35,8 @@ func (m *Machine) appendGroupMoves(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readGroupMoves(d *decoder) {
-	for _, p := range m.pools {
+func (ps *poolTable) readGroupMoves(d *decoder) {
+	for _, p := range ps.pools {
 		if p.group != nil {
 			p.group.moved = d.bool()
 		}

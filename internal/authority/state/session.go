@@ -179,14 +179,14 @@ func (ss *sessionTable) ShortestLease() time.Duration {
 }
 
 // fit says whether a pool may deal to the session.
-func (m *Machine) fit(s *session) bool { return s.fitButForKey() && m.keyIsValid(s.key) }
+func (kr *keyring) fit(s *session) bool { return s.fitButForKey() && kr.keyIsValid(s.key) }
 
 func (s *session) fitButForKey() bool {
 	return !s.ended && !s.barred && !s.overdue && !s.called() && !s.log.full() && !s.unreachable()
 }
 
 // mayWrite turns false, for good, when the session ends or is barred, or its key is revoked.
-func (m *Machine) mayWrite(s *session) bool { return !s.ended && !s.barred && m.keyIsValid(s.key) }
+func (kr *keyring) mayWrite(s *session) bool { return !s.ended && !s.barred && kr.keyIsValid(s.key) }
 
 // findSession returns the live session that a request names.
 func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {

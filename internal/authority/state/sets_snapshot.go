@@ -51,9 +51,10 @@ func (l *ledger) sealedAt(cut sets.Mark) *ledger {
 }
 
 // loadSets reads what setsMessages gave. A snapshot of version 1 was taken at a cut, once its runs were synced.
-func (m *Machine) loadSets(d *decoder) {
+func (ld *loader) loadSets() {
+	d := ld.from
 	if d.version == 1 {
-		m.ledgers[0], m.released = m.ledgers[0].sealedAt(sets.Mark{Index: max(m.index, Origin)}), new(pb.SetsRecord_ReleasedWindow)
+		ld.ledgers[0], ld.released = ld.ledgers[0].sealedAt(sets.Mark{Index: max(ld.index, Origin)}), new(pb.SetsRecord_ReleasedWindow)
 		return
 	}
 	records := readMessages[pb.SetsRecord](d, 1)
@@ -61,22 +62,22 @@ func (m *Machine) loadSets(d *decoder) {
 		return
 	}
 	all := records[0]
-	m.ledgers, m.owners, m.windowWeight, m.released, m.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
-	m.restoredErasure, m.recovery = all.RestoredErasure, all.Recovery
-	for _, fork := range m.recovery.GetForks() {
+	ld.ledgers, ld.owners, ld.windowWeight, ld.released, ld.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
+	ld.restoredErasure, ld.recovery = all.RestoredErasure, all.Recovery
+	for _, fork := range ld.recovery.GetForks() {
 		d.require(len(fork.Ends) == len(fork.LastAppends), "a fork's record is not valid")
 	}
-	for _, o := range m.owners {
+	for _, o := range ld.owners {
 		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
 	}
 	for _, record := range all.Sets {
 		l := &ledger{SetRecord: record, kept: readMessages[pb.Verdict](d, record.KeptVerdicts), quorum: sets.QuorumOf(record.State)}
 		l.verdicts = readMessages[pb.Verdict](d, record.Verdicts)
 		if d.require(l.wellFormed(), "a set's ledger is not valid") {
-			m.ledgers = append(m.ledgers, l)
+			ld.ledgers = append(ld.ledgers, l)
 		}
 	}
-	d.require(m.hostsEnd(), "a removed set has no host")
+	d.require(ld.hostsEnd(), "a removed set has no host")
 }
 
 func (l *ledger) wellFormed() bool {
@@ -86,12 +87,12 @@ func (l *ledger) wellFormed() bool {
 }
 
 // restoreSets puts every set on the new cluster's servers, and gives set 0 all the slots.
-func (m *Machine) restoreSets() {
-	for set, l := range m.ledgers {
-		m.ledgers[set] = l.sealedAt(l.latest())
-		m.ledgers[set].Drained = set > 0
+func (re Restore) restoreSets() {
+	for set, l := range re.m.ledgers {
+		re.m.ledgers[set] = l.sealedAt(l.latest())
+		re.m.ledgers[set].Drained = set > 0
 	}
-	if m.released, m.erasure, m.recovery = nil, nil, nil; len(m.owners) > 0 {
-		m.balanceSlots()
+	if re.m.released, re.m.erasure, re.m.recovery = nil, nil, nil; len(re.m.owners) > 0 {
+		re.m.balanceSlots()
 	}
 }

@@ -97,9 +97,6 @@ func (st *streams) Bounds(id wire.ShardID) (first, next wire.Seq) {
 // Token returns a shard's latest token.
 func (st *streams) Token(id wire.ShardID) wire.Token { return st.shard(id).token }
 
-// TokenFirst returns the number of the first event that a shard's latest token has stored, or will.
-func (st *streams) TokenFirst(id wire.ShardID) wire.Seq { return st.shard(id).before + 1 }
-
 // Cursor returns the cursor of a stream's last append. It is valid until the next entry is applied.
 func (st *streams) Cursor(id wire.ShardID) []byte { return st.cursors.get(st.shard(id)) }
 

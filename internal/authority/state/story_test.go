@@ -171,7 +171,7 @@ func (s *story) step(verb, name string) {
 		s.version = uint8(version)
 	case "restore":
 		s.twin = nil
-		if err := s.m.Restored(s.m.TokenCeiling()); err != nil {
+		if err := s.m.Restore().Begin(s.m.TokenCeiling()); err != nil {
 			s.tb.Fatal(err)
 		}
 	case "again":

@@ -7,7 +7,11 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
-// This file shows the pools to package balance. Each call is short, since appends wait for it.
+// Survey shows the pools to package balance, and changes nothing. It needs the machine's lock, so each call is short.
+type Survey struct{ m *Machine }
+
+// Survey returns that view of the machine.
+func (m *Machine) Survey() Survey { return Survey{m} }
 
 // PoolSurvey describes a pool or a consumer group. Its blocks are whatever it deals as one.
 type PoolSurvey struct {
@@ -27,18 +31,18 @@ type PoolSurvey struct {
 	WideCount uint32
 }
 
-// SurveyPools leaves out the pools that have no members.
-func (m *Machine) SurveyPools() (pools []PoolSurvey) {
-	for _, p := range m.pools {
+// Pools leaves out the pools that have no members.
+func (sv Survey) Pools() (pools []PoolSurvey) {
+	for _, p := range sv.m.pools {
 		if p.members == 0 {
 			continue
 		}
 		s := PoolSurvey{Name: p.named().name, Blocks: p.blocksOf(int(p.size)), BlockShards: int(p.named().block), Joined: p.members, Members: p.mostLoaded.Len(),
-			ByLoad: p.active() && !p.byCount, Calm: m.clock.now >= p.settling.ends && p.underWay == 0 && !p.canDeal(large),
-			InTurnover: m.clock.now < p.turnover.ends, OrdinaryPart: p.ordinaryPart}
+			ByLoad: p.active() && !p.byCount, Calm: sv.m.clock.now >= p.settling.ends && p.underWay == 0 && !p.canDeal(large),
+			InTurnover: sv.m.clock.now < p.turnover.ends, OrdinaryPart: p.ordinaryPart}
 		if p.group != nil {
 			s.Group = new(*p.group)
-			s.WideFirst, s.WideCount = m.WidestRange(p.name)
+			s.WideFirst, s.WideCount = sv.m.WidestRange(p.name)
 		}
 		pools = append(pools, s)
 	}
@@ -67,22 +71,22 @@ type BlockSurvey struct {
 // troubleLasts is how long a block stays with a holder that it came to after it had failed. It might be sent back otherwise.
 const troubleLasts = 10 * time.Minute
 
-func (m *Machine) surveyBlock(p *pool, block uint32) BlockSurvey {
+func (sv Survey) block(p *pool, block uint32) BlockSurvey {
 	b, id := BlockSurvey{Number: block}, p.id(block*p.block)
 	if k := p.marks[block]; k != nil && k.weight > 0 {
 		b.Part, b.Weight = k.part, k.weight
 	}
-	if sh := m.shard(id); sh.phase.kept() && !sh.byName() {
-		b.Holder, b.Moved, b.MovedTwice = uint32(sh.holder), m.moves(p, id) > 0, sh.granted&movedTwice != 0
-		b.Movable = sh.phase == held && m.moves(p, id) < 2 && (sh.strikes == 0 || m.heldFor(sh) > troubleLasts)
+	if sh := sv.m.shard(id); sh.phase.kept() && !sh.byName() {
+		b.Holder, b.Moved, b.MovedTwice = uint32(sh.holder), sv.m.moves(p, id) > 0, sh.granted&movedTwice != 0
+		b.Movable = sh.phase == held && sv.m.moves(p, id) < 2 && (sh.strikes == 0 || sv.m.heldFor(sh) > troubleLasts)
 	}
 	return b
 }
 
-// SurveyBlock gives no holder and no weight if there is no such block.
-func (m *Machine) SurveyBlock(pool string, block uint32) BlockSurvey {
-	if p := m.poolsBy[pool]; p != nil && int(block) < p.blocksOf(int(p.size)) {
-		return m.surveyBlock(p.dealt(), block)
+// Block gives no holder and no weight if there is no such block.
+func (sv Survey) Block(pool string, block uint32) BlockSurvey {
+	if p := sv.m.poolsBy[pool]; p != nil && int(block) < p.blocksOf(int(p.size)) {
+		return sv.block(p.dealt(), block)
 	}
 	return BlockSurvey{Number: block}
 }
@@ -116,9 +120,9 @@ type MemberSurvey struct {
 	Shards, Ordinary, Elsewhere, Load int
 }
 
-// SurveyMembers appends the members among n sessions from an id on, and says whether more follow.
-func (m *Machine) SurveyMembers(members []MemberSurvey, from, n int) (_ []MemberSurvey, more bool) {
-	for _, s := range m.sessions[min(from, len(m.sessions)):min(from+n, len(m.sessions))] {
+// Members appends the members among n sessions from an id on, and says whether more follow.
+func (sv Survey) Members(members []MemberSurvey, from, n int) (_ []MemberSurvey, more bool) {
+	for _, s := range sv.m.sessions[min(from, len(sv.m.sessions)):min(from+n, len(sv.m.sessions))] {
 		if s == nil {
 			continue
 		}
@@ -129,29 +133,29 @@ func (m *Machine) SurveyMembers(members []MemberSurvey, from, n int) (_ []Member
 			}
 		}
 	}
-	return members, from+n < len(m.sessions)
+	return members, from+n < len(sv.m.sessions)
 }
 
 // Settled estimates how many of a member's ordinary blocks may not move for now.
-func (m *Machine) Settled(pool string, session uint32) int {
-	if p := m.poolsBy[pool]; p != nil {
-		if h := m.holdingAt(p.dealt(), session); h != nil {
-			return m.settled(h)
+func (sv Survey) Settled(pool string, session uint32) int {
+	if p := sv.m.poolsBy[pool]; p != nil {
+		if h := sv.m.holdingAt(p.dealt(), session); h != nil {
+			return sv.m.settled(h)
 		}
 	}
 	return 0
 }
 
 // SpareBlock returns one of a member's latest blocks that is ordinary and movable, if it has one.
-func (m *Machine) SpareBlock(pool string, session uint32) (block uint32, ok bool) {
-	p := m.poolsBy[pool]
+func (sv Survey) SpareBlock(pool string, session uint32) (block uint32, ok bool) {
+	p := sv.m.poolsBy[pool]
 	if p == nil {
 		return 0, false
 	}
-	if h := m.holdingAt(p.dealt(), session); h != nil {
+	if h := sv.m.holdingAt(p.dealt(), session); h != nil {
 		for _, id := range slices.Backward(h.shards[max(h.kept-maxPassedOver, 0):h.kept]) {
-			if _, index := m.poolOf(id); index%h.pool.block == 0 {
-				if b := m.surveyBlock(h.pool, index/h.pool.block); b.Movable && b.Weight == 0 {
+			if _, index := sv.m.poolOf(id); index%h.pool.block == 0 {
+				if b := sv.block(h.pool, index/h.pool.block); b.Movable && b.Weight == 0 {
 					return b.Number, true
 				}
 			}

@@ -32,9 +32,9 @@ func (m *Machine) TimeLeft(renewals []*pb.Request, uncounted, leasesBelow time.D
 }
 
 // LeaseTimes returns those of the renewals' sessions that have not ended.
-func (m *Machine) LeaseTimes(renewals []*pb.Request) (leases []time.Duration) {
+func (ss *sessionTable) LeaseTimes(renewals []*pb.Request) (leases []time.Duration) {
 	for _, r := range renewals {
-		if s := m.bySecret[wire.Secret(r.GetRenew().GetSession().GetSecret())]; s != nil {
+		if s := ss.bySecret[wire.Secret(r.GetRenew().GetSession().GetSecret())]; s != nil {
 			leases = append(leases, s.lease)
 		}
 	}

@@ -138,11 +138,11 @@ func (m *Machine) setByCount(p *pool, byCount bool) {
 }
 
 // holdingAt returns nil unless there is such a session, and it has ever joined the pool.
-func (m *Machine) holdingAt(p *pool, session uint32) *holding {
-	if int(session) >= len(m.sessions) || m.sessions[session] == nil {
+func (ss *sessionTable) holdingAt(p *pool, session uint32) *holding {
+	if int(session) >= len(ss.sessions) || ss.sessions[session] == nil {
 		return nil
 	}
-	return m.sessions[session].holdingIn(p)
+	return ss.sessions[session].holdingIn(p)
 }
 
 func (m *Machine) setElsewhere(p *pool, session, weight uint32) {
@@ -178,7 +178,7 @@ func (m *Machine) rebalance(r *pb.Rebalance) {
 	}
 	for _, move := range r.GetMoves() {
 		if to := m.holdingAt(p, move.GetTo()); to != nil && to.indexed.hasRoom && p.active() && mayMark(move.GetBlock()) {
-			if b := m.surveyBlock(p, move.GetBlock()); b.Movable && b.Holder == move.GetFrom() {
+			if b := m.Survey().block(p, move.GetBlock()); b.Movable && b.Holder == move.GetFrom() {
 				m.editMark(p, b.Number, func(k *mark) { k.to = to.session.id })
 				m.recall(p, b.Number)
 			}
@@ -198,8 +198,8 @@ func (m *Machine) dealMarked(p *pool) (cost int) {
 	return cost
 }
 
-func (m *Machine) appendWeights(b []byte) []byte {
-	for _, p := range m.pools {
+func (ps *poolTable) appendWeights(b []byte) []byte {
+	for _, p := range ps.pools {
 		b = varint.Append(b, uint64(one(p.byCount)), uint64(p.turnover.began), uint64(p.turnover.ends), uint64(p.dealAt), uint64(p.ordinaryPart), uint64(len(p.marks)))
 		for _, block := range slices.Sorted(maps.Keys(p.marks)) {
 			k := p.marks[block]

@@ -30,14 +30,14 @@ func (m *Machine) preferCommand(key uint64, given []string) adminCommand {
 		}}
 }
 
-func (m *Machine) appendPlacement(b []byte) []byte {
-	coded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m.placement) // its text was checked when the entry was parsed
+func (ts *setTable) appendPlacement(b []byte) []byte {
+	coded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(ts.placement) // its text was checked when the entry was parsed
 	return append(binary.AppendUvarint(b, uint64(len(coded))), coded...)
 }
 
-func (m *Machine) readPlacement(d *decoder) {
+func (ts *setTable) readPlacement(d *decoder) {
 	if coded := d.bytes(large); len(coded) > 0 {
-		m.placement = new(pb.Placement)
-		d.require(proto.Unmarshal(coded, m.placement) == nil, "the nodes' zones cannot be parsed")
+		ts.placement = new(pb.Placement)
+		d.require(proto.Unmarshal(coded, ts.placement) == nil, "the nodes' zones cannot be parsed")
 	}
 }
