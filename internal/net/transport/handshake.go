@@ -145,7 +145,6 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 		err = n.admit(conn, h, certified, raw.RemoteAddr())
 	}
 	if err == nil {
-		n.noteCaller(h)
 		if err = n.sayHello(conn, h.service, h.from.Server); err == nil {
 			err = n.agree(h)
 		}

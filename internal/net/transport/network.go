@@ -95,10 +95,9 @@ type Network struct {
 
 	mu       sync.Mutex
 	handlers map[Service]func(net.Conn, uint64)
-	open     map[io.Closer]answerer     // what each dialled connection leads to; nil after Close
-	latest   map[uint64]uint64          // by member, the process that answered the last dial
-	callers  map[uint64]version.Program // by member, what its last call to this node came from
-	quiet    bool                       // a refusal was logged a moment ago
+	open     map[io.Closer]answerer // what each dialled connection leads to; nil after Close
+	latest   map[uint64]uint64      // by member, the process that answered the last dial
+	quiet    bool                   // a refusal was logged a moment ago
 }
 
 // New returns a Network that can dial at once, and accepts connections once Serve is called.
@@ -116,7 +115,7 @@ func New(c Config) *Network {
 		c.Versions = version.NewTracker(version.This(), version.First, nil)
 	}
 	n := &Network{config: c, process: rand.Uint64(), handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]answerer{},
-		latest: map[uint64]uint64{}, callers: map[uint64]version.Program{}}
+		latest: map[uint64]uint64{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Handle(identify, func(conn net.Conn, _ uint64) { _ = conn.Close() })
 	if c.TLS != nil {
@@ -131,22 +130,6 @@ func (n *Network) Versions() *version.Tracker { return n.config.Versions }
 
 // Zone returns where this node is, or "".
 func (n *Network) Zone() string { return n.config.Zone }
-
-// ProgramOf returns the program that last connected to this node as a member, if any has.
-func (n *Network) ProgramOf(id uint64) (p version.Program, known bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	p, known = n.callers[id]
-	return p, known
-}
-
-func (n *Network) noteCaller(h hello) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if h.from.Server != 0 {
-		n.callers[h.from.Server] = h.program
-	}
-}
 
 // Identify asks a server or a storage node which program it runs now.
 func (n *Network) Identify(ctx context.Context, m *pb.Member) (version.Program, error) {
