@@ -3,7 +3,6 @@ package knownbugs
 import (
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -27,14 +26,12 @@ func found(t *testing.T, file, pattern string) (groups []string) {
 func trials(t *testing.T) (names []string) {
 	listed := found(t, "expected.tsv", `(?m)^(\S+)\t(?:steady|loose|heavy)\t.`)
 	slices.Sort(listed)
-	folders, _ := fs.Glob(os.DirFS("testdata"), "*/*")
-	folders = slices.DeleteFunc(folders, func(folder string) bool { return path.Base(folder) == "lib" })
+	folders, _ := fs.Glob(os.DirFS("testdata"), "*")
+	folders = slices.DeleteFunc(folders, func(folder string) bool { return folder == "harness" })
 	if !slices.Equal(listed, folders) {
 		t.Errorf("expected.tsv lists\n%v\nand testdata has\n%v", listed, folders)
 	}
-	for _, folder := range folders {
-		names = append(names, path.Base(folder))
-	}
+	names = folders
 	if err := filepath.WalkDir("../internal", func(file string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(file, "_test.go") {
 			names = append(names, found(t, file, `func (TestKnownBug\w+)`)...)
@@ -47,7 +44,7 @@ func trials(t *testing.T) (names []string) {
 }
 
 func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
-	named := found(t, "../docs/reference/guarantees.md", `knownbugs/testdata/\w+/([\w-]+)`)
+	named := found(t, "../docs/reference/guarantees.md", `knownbugs/testdata/([\w-]+)`)
 	named = append(named, found(t, "../docs/reference/guarantees.md", `(TestKnownBug\w+)`)...)
 	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0] + found(t, "../docs/known-issues.md", `(?s)(.*)`)[0]
 	for _, match := range regexp.MustCompile(`(?m)^\|(.*)\|$`).FindAllStringSubmatch(issues, -1) {

@@ -12,8 +12,8 @@ go build -o "$DP" ../cmd/driftproof || exit 2
 judge() {
   local name reason code last
   IFS=$'\t' read -r name _ reason <<<"$1"
-  ./trial.sh "$name" >"$logs/${name##*/}" 2>&1
-  code=$? last=$(tail -n 1 "$logs/${name##*/}" | cut -c 1-400)
+  ./trial.sh "$name" >"$logs/$name" 2>&1
+  code=$? last=$(tail -n 1 "$logs/$name" | cut -c 1-400)
   if ((code == 1)) && [[ $last == *"$reason"* ]]; then
     echo "known bug $name: fails as expected"
     return 0

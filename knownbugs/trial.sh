@@ -1,27 +1,25 @@
 #!/usr/bin/env bash
-# Runs one trial, such as leads/all-disks-and-records-go-back, in namespaces of its own.
+# Runs one trial, such as all-disks-and-records-go-back, in namespaces of its own.
 # It exits 1 if the bug shows, 0 if it does not, and 2 if the set-up failed. With --vet it only checks the trial's Go code.
 set -u
 cd "$(dirname "$0")/.." || exit 2
 verb=build
 [ "${1:-}" != --vet ] || { verb=vet && shift; }
 trial=$PWD/knownbugs/testdata/${1:?name a trial}
-lib=$(dirname "$trial")/lib
+lib=$PWD/knownbugs/testdata/harness
 work=$(mktemp -d) && witness=$(mktemp -d -p /dev/shm) || exit 2
 trap 'rm -rf "$work" "$witness"' EXIT
-tools=${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-ci
 
 unready() {
   echo "set-up failed: $*"
   exit 2
 }
 
-# The Go files of the trial and of its area make one program, which is a client of a Python trial or else the trial itself.
+# A Go trial's files and those of the harness make one program.
 compile() {
   local file files=("$trial"/*.go) pairs='' output=(-o "$work/program")
   [ -f "${files[0]}" ] || return 0
   for file in "$lib"/*.go; do
-    [ -f "$file" ] || continue
     files+=("$trial/${file##*/}")
     pairs+="${pairs:+,}\"$trial/${file##*/}\":\"$file\""
   done
@@ -48,21 +46,14 @@ export RELEASES=${RELEASES:-$work}
 while read -r commit; do
   release "$commit" || unready "the release $commit does not build"
 done < <(grep -soP 'release\("\K[0-9a-f]+' "$trial/trial.py")
-# A trial that runs the Python client, or whose harness does, gets all three clients.
-if grep -qs GRPC_PYTHON "$trial"/*.py "$lib"/*.py; then
-  clients=$RELEASES/clients
-  export GRPC_PYTHON=$tools/python/bin/python3 NODE_PROJECT=$clients/typescript JAVA_LIB=$clients/java
-  flock "$clients.lock" knownbugs/clients.sh "$clients" || unready "the clients do not build"
-  lib+=:$clients/python
-fi
 
 command=("$work/program")
 [ ! -f "$trial/trial.py" ] || command=(python3 -u "$trial/trial.py")
 user=(--user --map-root-user)
 ((EUID)) || user=()
 for name in "${!DRIFTPROOF_@}"; do unset "$name"; done
-DP=$work/driftproof PROGRAM=$work/program WORK=$work WITNESS=$witness TMPDIR=$work PYTHONPATH=$lib PYTHONDONTWRITEBYTECODE=1 \
-  TOOLS=$tools PATH=$PATH:$tools/bin:/usr/sbin:/sbin timeout -s KILL 200 \
+DP=$work/driftproof WORK=$work WITNESS=$witness TMPDIR=$work PYTHONPATH=$lib PYTHONDONTWRITEBYTECODE=1 \
+  PATH=$PATH:/usr/sbin:/sbin timeout -s KILL 200 \
   unshare "${user[@]}" --net --mount --pid --fork --kill-child --mount-proc \
   sh -c 'ip link set lo up && mount -t tmpfs none /run || exit 2; "$@"' sh "${command[@]}" </dev/null
 case $? in

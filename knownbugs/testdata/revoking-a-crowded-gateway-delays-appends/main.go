@@ -6,5 +6,5 @@ import "github.com/driftproof/driftproof"
 func main() {
 	keepToTwoCores()
 	startCluster(3)
-	judgeCrowd(6000, func(int) driftproof.Config { return driftproof.Config{} }, func() { cli("cert", "revoke", work+"/c/gateway-1") })
+	judgeCrowd(6000, func(int) driftproof.Config { return driftproof.Config{} }, func() { cli("cert", "revoke", work+"/etc/gateway-1") })
 }

@@ -13,8 +13,8 @@ func main() {
 	near := far%3 + 1
 	judgeCrowd(2000, func(int) driftproof.Config { return driftproof.Config{Zone: zoneOf(near)} }, func() {
 		for _, gateway := range []int{0, 3} {
-			drop(far+gateway, fmt.Sprintf("ip saddr { 192.0.2.%d, 192.0.2.%d, 192.0.2.254 }", near, near+3))
-			drop(near+gateway, fmt.Sprintf("ip saddr { 192.0.2.%d, 192.0.2.%d }", far, far+3))
+			drop(far+gateway, fmt.Sprintf("ip saddr { 10.77.%d.2, 10.77.%d.2, 10.77.%d.1 }", near, near+3, far+gateway))
+			drop(near+gateway, fmt.Sprintf("ip saddr { 10.77.%d.2, 10.77.%d.2 }", far, far+3))
 		}
 	})
 }
