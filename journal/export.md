@@ -32,4 +32,4 @@ One copy on two cores of a busy machine caught up on 4 million events of 190 byt
 | Parquet in a folder in memory | About 6 | 2.2 µs | DuckDB 1.5.1 counted 4 million, all distinct |
 | kfake on the same machine | About 6 | 1.8 µs | kcat 1.7.1 read 4 million distinct headers |
 
-That is over three times the 200,000 a second that a copy must do, so nothing was tuned. No real broker was to be had.
+That is over three times the 200,000 a second that a copy must do, so nothing was tuned. Neither Debian nor conda-forge has a real broker. The mock broker of librdkafka 2.0.2 is no substitute, since franz-go cannot read its first answer.

@@ -23,7 +23,7 @@ A sweep looks only at the events that have come of age since the last one. So me
 | A group | The rule's sweep goes by a clock that stops just before the group's oldest position | To keep its trims would take memory for 2 million streams, and a group that is always a little too far behind would never reach the latest |
 | A pool | The trims of an inbox are kept in the leader's memory, and committed as far as the cursors have come | A cursor has no time, and one stuck block would hold up all partitions |
 
-So one stuck share holds up all of its rule's streams. The storage nodes and their messages did not change.
+That time had only served to show a lag, and [was not a true lower bound](bugs/position-is-ahead-of-its-time-with-several-sets.md). One stuck share holds up all of its rule's streams. The storage nodes and their messages did not change.
 
 ## Workers' snapshots
 

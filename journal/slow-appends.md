@@ -16,3 +16,10 @@ Two servers were paused for 1.5 s, and no client logged a line. Six busy readers
 | A client's hook | Hears of each stored batch, once the client's lock is free | A wrapper around each call, which misses `send`, and so most of a busy worker's appends |
 
 A door does not see the time before it has read an append. So a paused door, or a slow network to it, shows only in the hook.
+
+## Cost
+
+One run of the customer's scenario, cut down to 2,000 workers and 40,000 events a second with TLS, filled three shared cores. In the three servers' profiles, the stages, the log and the counting of reads had 0.07 s of 41.7 s,
+which is 0.17% where 1% was allowed. That is seven samples, so it is rough. A busier door has more appends in each bundle, and so should pay less. The full load was not profiled, nor a client with a hook.
+
+The examples for OpenTelemetry were run once against its SDKs for Go, Python and Node.js. Java's was not run.

@@ -308,10 +308,9 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 				at.From, at.To = mark{}, mark{}
 			}
 			return nil
-		case int(at.Set) == len(f.sources)-1:
-			at.From, at.To, at.Set, at.At = mark{}, mark{}, 0, place{After: at.To.Index, Milli: max(at.To.Milli, at.At.Milli)}
+		case int(at.Set) == len(f.sources)-1: // a set's own time is that of its next event, which may come after those of other sets
+			at.From, at.To, at.Set, at.At = mark{}, mark{}, 0, place{After: at.To.Index, Milli: at.To.Milli}
 		default:
-			at.To.Milli = max(at.To.Milli, at.At.Milli)
 			at.Set++
 			at.At = f.startOf(at.Set)
 		}
