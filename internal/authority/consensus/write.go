@@ -68,7 +68,14 @@ type writer struct {
 const notDue = -never
 
 func (w *writer) stuck(c *Core) bool {
-	return w.current != nil && (w.full != nil || c.time.since(w.startedAt) >= max(stuckAfter, stallMargin*c.churn.writes.longest(c.time.age)))
+	if w.current == nil || w.full != nil {
+		return w.current != nil
+	}
+	limit := stuckAfter
+	if c.handover.places[c.id].Overloaded { // the write also waits for the CPU
+		limit *= stallMargin
+	}
+	return c.time.since(w.startedAt) >= max(limit, stallMargin*c.churn.writes.longest(c.time.age))
 }
 
 func (w *writer) idle(c *Core) bool { return w.current == nil && w.synced == c.log.last().index }

@@ -86,11 +86,12 @@ func (c *Chooser) trickle() time.Duration {
 // CanResend reports whether the allowance covers another copy of a request, and still has enough left for a fault.
 func (c *Chooser) CanResend() bool { return c.canPay(packetCost + oneFault) }
 
-func (c *Chooser) isThrifty() bool { return c.inCrowd && !c.CanResend() }
+// IsThrifty reports whether the client is in a crowd, and has little to spare.
+func (c *Chooser) IsThrifty() bool { return c.inCrowd && !c.CanResend() }
 
 // thriftily doubles a pause for a client in a crowd that has little to spare.
 func (c *Chooser) thriftily(pause time.Duration) time.Duration {
-	if c.isThrifty() {
+	if c.IsThrifty() {
 		return 2 * pause
 	}
 	return pause

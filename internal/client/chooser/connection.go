@@ -313,9 +313,12 @@ func (c *Chooser) checkConnection() {
 func (c *Chooser) nextProbeAt(slack time.Duration) clock.Instant {
 	w := &c.watch
 	due := w.probedAt.Add(c.probeGap(slack))
-	if c.failover.wins > 0 { // the standby's prompt answer pays for it
+	switch {
+	case c.failover.wins > 0: // the standby's prompt answer pays for it
 		return due
-	} else if w.probedAt < w.overdueSince && w.unsound == 0 {
+	case c.IsThrifty() && c.PathWorks() && c.host.Traffic() == (Traffic{}): // nothing waits for the verdict
+		due = w.probedAt.Add(stuckAfter)
+	case w.probedAt < w.overdueSince && w.unsound == 0:
 		due = w.overdueSince
 	}
 	return c.affordAt(due, max(w.probedAt, w.overdueSince), packetCost)

@@ -1,6 +1,7 @@
 package chooser
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -40,6 +41,8 @@ type delay struct {
 
 	distance time.Duration
 	measured bool
+	// usualGap is the average time between the requests that a path could carry, or 0.
+	usualGap time.Duration
 }
 
 // atLeast takes the time of only a part of an answer's way, which cannot show that the rest is quick.
@@ -50,6 +53,11 @@ func (d *delay) atLeast(took time.Duration, now clock.Instant) {
 	if took > d.toDoor.is {
 		d.toDoor.add(took, now)
 	}
+}
+
+func (d *delay) noteUse(gap time.Duration) {
+	gap = min(gap, longestDelay)
+	d.usualGap = (7*cmp.Or(d.usualGap, gap) + gap) / 8
 }
 
 func (d *delay) probed(sentAt, now clock.Instant) {

@@ -49,6 +49,7 @@ func (c *Chooser) UsePath() bool {
 	if c.now.Sub(p.usedAt) > pathIdle && p.open && !p.awaits {
 		c.ReplacePath()
 	}
+	c.delay.noteUse(c.now.Sub(p.usedAt))
 	if p.usedAt = c.now; !p.open && c.due[ofOpening] == Never {
 		c.reviewPath()
 	}

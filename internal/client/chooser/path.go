@@ -12,6 +12,8 @@ import (
 const (
 	// The first probe for an append follows this long after its answer was due. A queue adds up to ProbeTimeout.
 	firstProbeAfter = 40 * time.Millisecond
+	// In a crowd it waits for as long as the client's usual gap exceeds idleGap, or else an idle fleet's probes would be many times its work.
+	idleGap, latestFirstProbe = time.Second, 600 * time.Millisecond
 	// An unanswered probe is repeated after this long, and after three such times the path is silent. Both grow with the door's delay.
 	reprobeAfter = 80 * time.Millisecond
 	// A client in a crowd that has enough for one fault at most waits so many times as long as answers queue.
@@ -77,7 +79,7 @@ func (c *Chooser) AwaitOnPath(isAppend bool) {
 
 // pathDelay returns the parts of the delay that are distance and that are a queue. A path that has lately failed teaches no patience.
 func (c *Chooser) pathDelay() (far, queued time.Duration) {
-	if far = min(c.delay.distance, c.delay.is); c.path.debt > 0 && !c.isThrifty() {
+	if far = min(c.delay.distance, c.delay.is); c.path.debt > 0 && !c.IsThrifty() {
 		return far, 0
 	}
 	return far, c.delay.is - far
@@ -85,10 +87,14 @@ func (c *Chooser) pathDelay() (far, queued time.Duration) {
 
 func (c *Chooser) firstProbePause() time.Duration {
 	far, queued := c.pathDelay()
-	if c.isThrifty() {
-		return firstProbeAfter + far + min(thrift*queued, c.trickle())
+	first := firstProbeAfter
+	if c.inCrowd {
+		first = min(max(c.delay.usualGap-idleGap, first), latestFirstProbe)
 	}
-	return firstProbeAfter + far + min(2*queued, ProbeTimeout)
+	if c.IsThrifty() {
+		return first + far + min(thrift*queued, c.trickle())
+	}
+	return first + far + min(2*queued, ProbeTimeout)
 }
 
 // pathTrip returns the distance to the door alone. Openings are slow while a fleet starts.
@@ -97,7 +103,7 @@ func (c *Chooser) pathTrip() time.Duration { return min(c.path.trip, c.delay.dis
 // pathPatience returns how long the door may take to answer by itself.
 func (c *Chooser) pathPatience() time.Duration {
 	_, queued := c.pathDelay()
-	if c.isThrifty() {
+	if c.IsThrifty() {
 		return c.pathTrip() + queued
 	}
 	return min(c.pathTrip()+queued, c.doorDelay())
@@ -223,7 +229,7 @@ func (c *Chooser) probePath() {
 // on the connection too, and a bad path only its own. The path gets as long again as that probe took, since a pause may just have ended.
 func (c *Chooser) askConnection(h *horizon) {
 	p, w := &c.path, &c.watch
-	if p.unanswered == 0 || !c.connected || c.Door() == Silent || c.isThrifty() && (!p.silent || !c.allowance.prompt && !c.IsExpiring()) {
+	if p.unanswered == 0 || !c.connected || c.Door() == Silent || c.IsThrifty() && (!p.silent || !c.allowance.prompt && !c.IsExpiring()) {
 		return
 	}
 	prompt := w.trip < c.delay.distance+reprobeAfter || quicker*w.trip < c.now.Sub(p.silentSince)

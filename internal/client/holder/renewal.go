@@ -10,7 +10,7 @@ import (
 )
 
 // A renewal has one schedule and two routes. Each try goes to the client's own door, and a late one also goes past it, in copy.go.
-// Neither waits for the chooser or is paid from its allowance. See journal/one-rule-for-renewals.md.
+// No try waits for the chooser or its allowance. See journal/one-rule-for-renewals.md.
 const (
 	// Tries are this share of the lease apart, and twice the delay of answers. Outside a crowd it is half of that share, up to longestRenewalRetry.
 	retryShare, longestRenewalRetry = 5, time.Second
@@ -48,18 +48,28 @@ func (s *Session) renew() {
 	if s.phase != open && s.phase != flushing {
 		return
 	}
-	by := s.ownWay()
-	late := s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || c.dependsOnDatagrams() || !c.hasWorkingWay())
+	by, late := s.ownWay(), s.isLate()
+	if late && c.doors.IsThrifty() && c.doors.DatagramsPass() && s.mayCopy() { // the two routes take turns
+		if late = s.route.tries%2 == 1; late {
+			by = noWay
+		}
+	}
 	if request := s.renewBy(by); request != nil && (late || by == noWay) {
 		s.sendCopy(request)
 	}
 }
 
+// isLate reports whether an earlier try is unconfirmed, unless all answers take that long.
+func (s *Session) isLate() bool {
+	c := s.core
+	return s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || !c.connected || !c.hasWorkingWay() || c.isBehindOwnTraffic())
+}
+
 func (c *Core) hasWorkingWay() bool { return c.doors.PathWorks() || c.doors.ConnectionWorks() }
 
-// dependsOnDatagrams reports whether the client has no connection, or one that its own events or pages fill.
-func (c *Core) dependsOnDatagrams() bool {
-	return !c.connected || c.outgoing() >= chooser.LargeFlight || c.doors.Receiving()
+// isBehindOwnTraffic reports whether answers may be slow only for the client's own events or pages. Renewals cost next to nothing beside those.
+func (c *Core) isBehindOwnTraffic() bool {
+	return c.outgoing() >= chooser.LargeFlight || c.doors.Receiving()
 }
 
 // ownWay prefers the path in a crowd, where it costs the door least, and otherwise the connection. Either stands in for the other.
@@ -115,14 +125,15 @@ func (s *Session) checkConnectionLater() {
 // retryAfter returns how long a try that goes now may take before the next follows. A late answer brings no more tries, but loss must.
 func (s *Session) retryAfter() time.Duration {
 	c, retry := s.core, s.duration/retryShare
-	left, crowd := s.validity.deadline.Sub(c.now)+retry, c.doors.InCrowd() // the service keeps the session that much longer than the holder
-	if left > 0 && c.dependsOnDatagrams() && (!crowd || c.connected || c.doors.IsExpiring()) {
+	left := s.validity.deadline.Sub(c.now) + retry // the service keeps the session that much longer than the holder
+	crowd, expiring := c.doors.InCrowd(), c.doors.IsExpiring()
+	if left > 0 && (c.isBehindOwnTraffic() || !c.connected && !crowd) {
 		return min(max(left/hurriedShare, s.duration/leastShare), longestRenewalRetry)
 	}
-	if !crowd {
+	if !crowd || !c.connected && expiring {
 		retry = min(retry/2, longestRenewalRetry)
 	}
-	if crowd || c.hasWorkingWay() || !c.doors.IsExpiring() {
+	if crowd || !expiring || c.hasWorkingWay() {
 		retry = c.doors.Stretch(retry)
 	}
 	return min(retry, s.renewalGap(), longestRenewalGap)
