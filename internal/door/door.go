@@ -73,6 +73,8 @@ type Voter interface {
 	InReadersTurn(ctx context.Context, reader any, work func() error) error
 	// Whole says why the server may lack what the cluster had a moment ago, or returns nil. It may wait for the leader.
 	Whole() error
+	// Lagging reports whether the server is behind with its log, or much slower than its peers.
+	Lagging() bool
 }
 
 // Door serves clients.
@@ -133,6 +135,7 @@ func Start(cfg Config) *Door {
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg.Clock, runtime.GOMAXPROCS(0))
+		d.handshakes.voter = cfg.Voter
 	}
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
 	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, SlowAppend: cfg.SlowAppend, InServer: cfg.Server != 0})

@@ -15,7 +15,7 @@ const (
 	// A client begins with mostFirst, but a crowd shares firstCredits. The longer its answers take, up to slowAnswer, the less one gets.
 	firstCredits, leastFirst, mostFirst = 1 << 20, 1 << 10, 64 << 10
 	slowAnswer                          = horizon / 2
-	// Doubling would take a far sender seconds, so it earns farGain times as quickly. A near one must not, since a link may let a burst through and no more.
+	// Doubling would take a far sender seconds, so it earns up to farGain times as quickly. A near one must not, since a link may let a burst through and no more.
 	far, farGain = 40 * time.Millisecond, 5
 	// A sender that has earned so much has no pause, since its packets are large already.
 	hot = 256 << 10
@@ -63,7 +63,7 @@ func (g *Governor) Grant(u *Use, cost int, trip wire.Trip, held time.Duration, n
 	// The queue settles where it is as long as the time that this leaves for it, which is at what the sender bears.
 	reach, gain := min(horizon, way+g.behind.quickest+pause+bears*bears/max(g.behind.queued(), 1)), 1.0
 	if way+g.behind.quickest >= far && queued < far && g.ahead.queued < shortQueue {
-		gain = farGain
+		gain = min(max(float64(horizon)/float64(way+g.behind.quickest)-1, 1), farGain) // one flight must not outgrow the horizon
 	}
 	if u.earn(cost, gain, reach, way+held+pause, now); u.earned >= hot {
 		pause = 0

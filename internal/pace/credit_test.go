@@ -68,7 +68,7 @@ func TestAFarClientGetsItsCreditInAFewRoundTrips(t *testing.T) {
 			f.step()
 			flights[f.passed()/distance]++
 		}
-		if flights[3] <= (growth-1)*flights[2] || distance == ms && flights[3] > growth*flights[2]+1 || flights[3] > 6*flights[2]+1 {
+		if flights[3] <= (growth-1)*flights[2] || flights[3] > growth*flights[2]+1 {
 			t.Errorf("with a distance of %v the flights are %v", distance, flights)
 		}
 	}

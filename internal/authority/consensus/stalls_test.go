@@ -25,6 +25,29 @@ func TestGrowingStallsCauseNoElection(t *testing.T) {
 	}
 }
 
+func TestAStarvedLeaderOutlastsASlowWriteButNotAHungDisk(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	leader := w.leader()
+	starve := func(d time.Duration) { // its ticks come three times too late, and each counts for two
+		for range d / ms {
+			leader.clock = leader.clock.Add(2 * ms)
+			w.step()
+		}
+	}
+	starve(100 * ms)
+	usual := leader.syncTime
+	leader.syncTime = stuckAfter
+	starve(stuckAfter + 20*ms)
+	leader.syncTime = usual
+	if starve(stuckAfter); w.leader() != leader {
+		t.Fatal("the leader handed over")
+	}
+	leader.syncTime = time.Hour
+	if starve(2 * stuckAfter); w.leader() == leader {
+		t.Error("a leader whose disk hangs still leads")
+	}
+}
+
 func TestABusyDiskIsNotAHungOne(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	leader := w.leader()

@@ -13,6 +13,8 @@ const (
 	// maxTick is the most that one tick counts for.
 	maxTick     = 2 * TickEvery
 	upkeepEvery = 100 * time.Millisecond
+	// A process is short of CPU once so many more ticks have come late than in time. One pause is not enough.
+	starvedFrom = 4
 	// never is an age so far back that every timer started then has run out.
 	never = time.Duration(math.MinInt64 / 2)
 )
@@ -34,11 +36,14 @@ type timekeeper struct {
 	// batch share a reading, also on a sound clock.
 	pulsed   bool
 	upkeepAt time.Duration
+	late     int           // by how many the late ticks have lately outnumbered the others
 	outran   time.Duration // as in Proposer
 	spentAt  clock.Instant // the reading up to which outran is known
 }
 
 func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age }
+
+func (t *timekeeper) starved() bool { return t.late >= starvedFrom }
 
 // Tick tells the Core that some time has passed.
 func (c *Core) Tick(now clock.Instant) {
@@ -48,6 +53,11 @@ func (c *Core) Tick(now clock.Instant) {
 	moved := now.Sub(t.tickedAt)
 	t.tickedAt = now
 	c.spend(now)
+	if moved > maxTick {
+		t.late = min(t.late+1, 4*starvedFrom)
+	} else {
+		t.late = max(t.late-1, 0)
+	}
 	if moved > 0 {
 		t.frozen = false
 		c.pass(min(moved, maxTick))

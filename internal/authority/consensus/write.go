@@ -72,7 +72,7 @@ func (w *writer) stuck(c *Core) bool {
 		return w.current != nil
 	}
 	limit := stuckAfter
-	if c.handover.places[c.id].Overloaded { // the write also waits for the CPU
+	if c.time.starved() { // the write also waits for the CPU
 		limit *= stallMargin
 	}
 	return c.time.since(w.startedAt) >= max(limit, stallMargin*c.churn.writes.longest(c.time.age))

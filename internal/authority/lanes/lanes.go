@@ -115,6 +115,10 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	if !l.renewals.heldUp() { // no tick passes them, since it might end their sessions
 		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes)
 	}
+	// The tick may end a session. While appends make commits slow, a step that waited to hear of that would cost its takeover another commit.
+	if len(out) > 0 && l.appendBytes > 0 && (len(l.ticks.proposed) > 1 || l.depth.base > rareTickEvery) {
+		l.deals, out = l.deals+1, append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
+	}
 	if l.queued <= mostAhead {
 		out = l.takeAppends(out, now)
 	}

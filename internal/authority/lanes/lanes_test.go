@@ -48,6 +48,19 @@ func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
 	}
 }
 
+func TestAStepOfDealingFollowsEachTickOnlyWhileAppendsMakeCommitsSlow(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	l.ShortestLease = 10 * time.Second
+	add(&l, wire.KindAppends, 100)
+	l.Next(0, false)
+	for i, want := range [][]wire.Kind{{wire.KindTick}, {wire.KindTick, wire.KindDeal}} {
+		if got := kinds(l.Next(clock.Instant(i+1)*clock.Instant(rareTickEvery), false)); !slices.Equal(got, want) {
+			t.Errorf("behind %d ticks: got %v, want %v", i, got, want)
+		}
+	}
+}
+
 func TestStepsOfDealingOverlapOnlyWhenCommitsAreSlow(t *testing.T) {
 	var l Lanes
 	l.Lead(1)

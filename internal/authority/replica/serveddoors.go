@@ -80,3 +80,6 @@ func (d *doors) gatewaysToTell(follows bool) []string {
 		return follows
 	})
 }
+
+// Lagging implements door.Voter.
+func (r *Replica) Lagging() bool { return r.raft.Load().Lagging }

@@ -119,6 +119,22 @@ func TestPromptAnswersRestoreAQuickFailover(t *testing.T) {
 	}
 }
 
+func TestAnIdleClientOfACrowdProbesLateButLeavesASilentDoorWithinASecond(t *testing.T) {
+	c := newClient()
+	for range 20 {
+		c.pass(lease / 3)
+		c.answerIn(time.Millisecond)
+	}
+	c.UsePath()
+	c.AwaitOnPath(true)
+	if c.pass(time.Second / 2); c.asked() > 0 {
+		t.Error("it has asked within half a second")
+	}
+	if c.pass(400 * time.Millisecond); c.openings != 1 {
+		t.Errorf("%d other doors were asked", c.openings)
+	}
+}
+
 func TestAQuietClientOfACrowdSavesUpForOnlyOneFault(t *testing.T) {
 	c := newClient()
 	for range 100 {

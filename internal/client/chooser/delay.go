@@ -57,7 +57,7 @@ func (d *delay) atLeast(took time.Duration, now clock.Instant) {
 
 func (d *delay) noteUse(gap time.Duration) {
 	gap = min(gap, longestDelay)
-	d.usualGap = (7*cmp.Or(d.usualGap, gap) + gap) / 8
+	d.usualGap = (3*cmp.Or(d.usualGap, gap) + gap) / 4
 }
 
 func (d *delay) probed(sentAt, now clock.Instant) {

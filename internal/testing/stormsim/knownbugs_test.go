@@ -38,25 +38,17 @@ func loseAGateway(t *testing.T, workers int, seed uint64) (m misses) {
 	return m
 }
 
-func TestOneCoreCarries24000WorkersThroughAGatewaysDeath(t *testing.T) {
+func TestOneCoreCarries32000WorkersThroughAGatewaysDeath(t *testing.T) {
 	t.Parallel()
-	loseAGateway(t, 24_000, 1).fail(t)
-}
-
-func TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath(t *testing.T) {
-	t.Parallel()
-	var m misses
-	for seed := uint64(1); seed <= 5 && len(m) == 0; seed++ {
-		m = loseAGateway(t, 32_000, seed)
+	for seed := uint64(1); seed <= 5; seed++ {
+		loseAGateway(t, 32_000, seed).fail(t)
 	}
-	m.expect(t, "one core of nodes does not always carry 32,000 workers")
 }
 
 func TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted(t *testing.T) {
 	t.Parallel()
 	const admitted, rate = 32_000, 5333
-	config := storm(t, "steady", admitted, rate, 8)
-	config.Steps = []Step{{Seconds: 2, Workers: admitted, Rate: rate}, {Seconds: 20, Workers: 2 * admitted, JoinOver: 5 * time.Second, Rate: 2 * rate}}
+	config := storm(t, "newcomers", admitted, rate, 8)
 	config.StopIf = stopIfAny(Suspensions, LostLeases)
 	r := run(t, config)
 	var m misses
@@ -92,36 +84,19 @@ func TestKnownBugGoodputIsNotFlatFromOneToFourTimesCapacity(t *testing.T) {
 	m.expect(t, "goodput collapses when the rate jumps past capacity")
 }
 
-// takeOver kills some workers while the rate is three times capacity, and goes on for so many seconds.
-func takeOver(t *testing.T, seed uint64, seconds int) (*Report, misses) {
-	t.Helper()
-	config := storm(t, "takeover", 4000, 3*capacity, 16)
-	config.Seed, config.Steps[0].Seconds = seed, config.Faults[0].Second+seconds
-	r := run(t, config)
-	var m misses
-	m.none(r, Suspensions, LostLeases)
-	m.unless(len(r.Takeovers) == victims, "%d of %d shards have moved within %d s", len(r.Takeovers), victims, seconds)
-	return r, m
-}
-
 func TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards(t *testing.T) {
 	t.Parallel()
-	r, m := takeOver(t, 1, 15)
-	confirmed := r.Between(6, 18).Rate(Confirmed)
-	m.unless(confirmed >= 0.8*capacity, "%.0f events a second are confirmed", confirmed)
-	m.fail(t)
-}
-
-// About one seed in five misses.
-func TestKnownBugAnOverloadCanDelayATakeoverOrMoveTheLeader(t *testing.T) {
-	t.Parallel()
-	var m misses
-	for seed := uint64(1); seed <= 30 && len(m) == 0; seed++ {
-		var r *Report
-		r, m = takeOver(t, seed, 13)
-		m.none(r, Elections)
+	for seed := uint64(1); seed <= 5; seed++ {
+		config := storm(t, "takeover", 4000, 3*capacity, 16)
+		config.Seed, config.Steps[0].Seconds = seed, 18
+		r := run(t, config)
+		var m misses
+		m.none(r, Suspensions, LostLeases, Elections)
+		m.unless(len(r.Takeovers) == victims && slices.Max(r.Takeovers) < 13*time.Second, "the takeovers took %v", r.Takeovers)
+		confirmed := r.Between(6, 18).Rate(Confirmed)
+		m.unless(confirmed >= 0.8*capacity, "%.0f events a second are confirmed", confirmed)
+		m.fail(t)
 	}
-	m.expect(t, "at three times capacity, a dead worker's shards take over 13 s to move, or the leader changes")
 }
 
 func TestKnownBugAFleetOf40000TakesOverTenSecondsToStart(t *testing.T) {

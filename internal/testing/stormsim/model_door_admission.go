@@ -136,6 +136,7 @@ func (d *door) handshake(c *conn) {
 		c.note(dial.Answered)
 		d.spawnAfter(clientHandshake+oneWay, func() { d.greet(c) })
 	})
+	d.pace.Lagging = d.server != nil && d.server.view.Lagging
 	if rest := d.pace.Rest(d.time()-began, clock.Instant(d.time())); rest > 0 {
 		d.wakeAfter(rest, d.endTurn)
 	} else {

@@ -49,6 +49,9 @@ var Storms = []Storm{
 		c.Cold, c.Cores, c.Steps[0].Seconds = true, 3, 180
 		c.StopIf = func(r *Report) bool { return r.UpAfter > 0 }
 	}},
+	{"newcomers", "the fleet doubles within 5 s", 32_000, 5333, func(c *Config, workers, rate int) {
+		c.Steps = []Step{{Seconds: 2, Workers: workers, Rate: rate}, {Seconds: 20, Workers: 2 * workers, JoinOver: 5 * time.Second, Rate: 2 * rate}}
+	}},
 	{"takeover", "ten workers are killed while the rate is three times what the nodes carry", 4000, 750_000, with(Fault{Second: 3, Kind: KillWorkers})},
 }
 
