@@ -17,7 +17,7 @@ const (
 	// A handshake costs as much as a hundred appends, and a door that is slow to answer one is most often busy with those of a whole
 	// fleet. So each triples the backoff before the next, up to the first limit, or to the second while doors answer promptly.
 	longestBackoff, promptBackoff = 16 * time.Second, 2 * time.Second
-	// A program that ends sooner than this never dials a standby.
+	// A program that ends sooner than this never dials a standby, unless a door has failed.
 	standbyAfter = time.Second
 	// A crowd whose traffic goes by datagram replaces its connections so many times more slowly than a door sheds its clients.
 	leisure = 6
@@ -165,7 +165,10 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 			step = Step{Promote: true}
 		}
 	case s.Need != NeedNothing && !standbyServes && other.tier < unknown:
-		step, wait = Step{Dial: other.addr, standby: true}, standbyAfter+p.pursue(aStandby, p.jitter(s.Need), now)
+		step, wait = Step{Dial: other.addr, standby: true}, p.pursue(aStandby, p.jitter(s.Need), now)
+		if !slices.ContainsFunc(ranked, func(c candidate) bool { return c.ejected }) {
+			wait += standbyAfter
+		}
 	default:
 		p.goal = content
 		return Step{Wait: p.nextChange(now)}
@@ -214,7 +217,7 @@ func (p *planner) jitter(need Need) time.Duration {
 	case NeedStandbyLater:
 		return p.spread
 	default:
-		return p.spread / 3
+		return p.spread / 20 // standbys come sooner than the next fault, whose dials would make appends wait
 	}
 }
 

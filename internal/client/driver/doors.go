@@ -94,7 +94,7 @@ func (o *Doors) Mind() {
 func (o *Doors) needed() dial.Need {
 	c := o.judge
 	switch works := o.active != nil && !c.HasLeftConnection() && (c.Door() == chooser.Well || o.standby != nil && c.Standby() == chooser.Well); {
-	case works && c.DatagramsPass(): // they change doors with no handshake
+	case works && (c.DatagramsPass() || o.core.AwaitsFirstSession()): // datagrams change doors with no handshake, and a session brings the pass
 		return dial.NeedNothing
 	case works && c.DatagramsFailed():
 		return dial.NeedStandbyLater

@@ -78,6 +78,11 @@ func (c *Core) CanWait() bool {
 	return c.doors.PathsSuffice() && (searches || c.now >= c.path.busyUntil && !c.NeedsConnection())
 }
 
+// AwaitsFirstSession reports whether the client's only session has yet to be opened.
+func (c *Core) AwaitsFirstSession() bool {
+	return len(c.sessions) == 1 && c.sessions[0].phase == opening
+}
+
 // NeedsConnection reports whether anything is waiting that no path can carry.
 func (c *Core) NeedsConnection() bool {
 	if c.path.stranded || c.onConnection() > 0 || c.hasManySessions() {

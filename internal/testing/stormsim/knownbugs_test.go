@@ -134,7 +134,7 @@ func TestGatewaysThatFailDelayNoLargeAppendOfACrowdLong(t *testing.T) {
 	failDoors(t, 0, 0.005, 700*time.Millisecond).fail(t)
 }
 
-func TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP(t *testing.T) {
+func TestGatewaysThatFailDelayNoAppendOfACrowdWithoutUDPLong(t *testing.T) {
 	t.Parallel()
-	failDoors(t, 1, 0, 1500*time.Millisecond).expect(t, "an append waits for over 1.5 s when gateways fail")
+	failDoors(t, 1, 0, 1500*time.Millisecond).fail(t)
 }
