@@ -98,15 +98,15 @@ func (c *Chooser) DoorMissesLeader() bool {
 	return c.connected && c.watch.unsound > 0 || c.path.asks
 }
 
-// connectionFailed is enough to ask for a path elsewhere. That costs little, and a door whose own leader is late opens none.
-func (c *Chooser) connectionFailed() bool {
+// ConnectionFailed is enough to ask for a path elsewhere. That costs little, and a door whose own leader is late opens none.
+func (c *Chooser) ConnectionFailed() bool {
 	return !c.connected || c.Door() != Well || c.watch.unsound > 1
 }
 
 // ConnectionWorks is false if what goes on the connection would likely have to wait there until the client has dialled another door.
 func (c *Chooser) ConnectionWorks() bool {
 	p := &c.path
-	return !c.connectionFailed() && (!p.rerouted || !c.watch.inDoubt()) && (!p.own || !c.PathInDoubt() && !p.asks)
+	return !c.ConnectionFailed() && (!p.rerouted || !c.watch.inDoubt()) && (!p.own || !c.PathInDoubt() && !p.asks)
 }
 
 // Leaderless reports whether the connection's door has said so, and no leader has answered since.
@@ -303,7 +303,7 @@ func (c *Chooser) checkConnection() {
 	default:
 		w.verdict = Well
 	}
-	if c.connectionFailed() || was != Well {
+	if c.ConnectionFailed() || was != Well {
 		c.reviewPath()
 	}
 	c.compareSilence(&h, slack)

@@ -77,7 +77,7 @@ func (c *Chooser) reviewPath() {
 
 // wantsPath says whether the client should ask for a path, and whether that is at the connection's door.
 func (c *Chooser) wantsPath() (wants, own bool) {
-	p, well := &c.path, !c.connectionFailed()
+	p, well := &c.path, !c.ConnectionFailed()
 	switch {
 	case !p.awaits && c.now.Sub(p.usedAt) > pathIdle:
 		return false, false
@@ -223,5 +223,5 @@ func (c *Chooser) hearsNoDatagram() bool {
 
 // HasLeftConnection reports whether the path has moved away from a door that has failed. The host should then take any other connection.
 func (c *Chooser) HasLeftConnection() bool {
-	return c.connected && c.path.rerouted && c.path.works() && c.connectionFailed()
+	return c.connected && c.path.rerouted && c.path.works() && c.ConnectionFailed()
 }

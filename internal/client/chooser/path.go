@@ -245,7 +245,7 @@ func (c *Chooser) askConnection(h *horizon) {
 }
 
 func (c *Chooser) leavePathIfLossy() {
-	if p := &c.path; p.open && p.debt > mostDebt && (!c.connectionFailed() || p.own && c.Door() != Silent) {
+	if p := &c.path; p.open && p.debt > mostDebt && (!c.ConnectionFailed() || p.own && c.Door() != Silent) {
 		c.leavePath()
 	}
 }

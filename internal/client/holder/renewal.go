@@ -77,6 +77,8 @@ func (s *Session) ownWay() way {
 	c, works := s.core, s.core.doors.ConnectionWorks()
 	prefersPath := c.doors.InCrowd() && s.duration >= shortLease+8*c.doors.Distance() && !c.hasManySessions() && c.now < s.route.checkAt
 	switch {
+	case s.route.tries > 1 && !c.doors.ConnectionFailed() && !c.isCrowded(): // a door that is short of CPU drops datagrams
+		return byConnection
 	case (prefersPath || !works) && !s.isStranded() && c.doors.UsePath() && (c.doors.PathWorks() || !works):
 		return byPath
 	case !c.connected, s.route.tries > 0 && c.isCrowded():
@@ -130,7 +132,7 @@ func (s *Session) retryAfter() time.Duration {
 	if left > 0 && (c.isBehindOwnTraffic() || !c.connected && !crowd) {
 		return min(max(left/hurriedShare, s.duration/leastShare), longestRenewalRetry)
 	}
-	if !crowd || !c.connected && expiring {
+	if !crowd || expiring && s.mayCopy() {
 		retry = min(retry/2, longestRenewalRetry)
 	}
 	if crowd || !expiring || c.hasWorkingWay() {

@@ -165,3 +165,21 @@ func TestARenewalComesWhenTheDoorAsksButWithinItsMargin(t *testing.T) {
 		h.want("the longest gap", longest <= want+time.Millisecond && longest > want*9/10, asked, longest)
 	}
 }
+
+// A starved door's socket overflows, so that a probe may pass and no renewal does.
+func TestACrowdsThirdTryTakesTheConnection(t *testing.T) {
+	h, _ := withPath(t)
+	h.core.doors.SetCrowd(true)
+	copies := 0
+	h.core.UseDatagrams(func(*pb.RenewRequest, int) { copies++ })
+	h.reply(h.nextRenewal(), testHold)
+	for range 300 {
+		h.passAnswering(testLease/100, func() { h.tell(nil) })
+		for _, r := range takeAll(h.harness, (*pb.Request).GetRenew) {
+			if !r.onPath {
+				h.reply(r, testHold)
+			}
+		}
+	}
+	h.want("no suspension, and few copies", h.count(Suspended) == 0 && copies <= 8, h.count(Suspended), copies)
+}
