@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"testing"
@@ -29,20 +28,20 @@ func TestASlowDiskShowsInItsStageAndAReaderUnderItsKey(t *testing.T) {
 		for _, set := range delays {
 			set(delay)
 		}
-		_, err = lease.Append([]byte("1"), payload(stage, 1))
-		check(t, err)
-		for _, set := range delays {
-			set(0)
-		}
-		line := regexp.MustCompile(`slowest append.* ` + stage + `=(\S+) .*set=1 shard_id=\d+ token=\d+ seq=1 stored=true client=127.0.0.1:\d+ key=\S`)
-		eventually(t, func() error {
+		line := regexp.MustCompile(`slowest append.* ` + stage + `=(\S+) .*set=1 shard_id=\d+ token=\d+ seq=\d+ status=stored client=127.0.0.1:\d+ key=\S`)
+		eventually(t, func() error { // a second's slowest may be a copy that the client has sent again
+			_, err = lease.Append(fmt.Append(nil, lease.Next()), payload(stage, lease.Next()))
+			check(t, err)
 			for _, found := range line.FindAllStringSubmatch(readFile(t, server.LogFile), -1) {
 				if took, _ := time.ParseDuration(found[1]); took >= delay {
 					return nil
 				}
 			}
-			return errors.New("the log names no append that was slow in the stage " + stage)
+			return fmt.Errorf("the log names no append that was slow in the stage %s: %q", stage, regexp.MustCompile("slowest.*").FindAllString(readFile(t, server.LogFile), -1))
 		})
+		for _, set := range delays {
+			set(0)
+		}
 		if sum := c.scrape(server)[fmt.Sprintf("driftproof_door_append_stage_seconds_sum{stage=%q}", stage)]; sum < delay.Seconds() {
 			t.Errorf("the histogram of %s sums up to %v s", stage, sum)
 		}
