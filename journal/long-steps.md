@@ -37,7 +37,12 @@ The fence does not wait for it: the entry that revokes the key clears every sess
 
 The clocks' rates are read 2,048 sessions at a time. A pool counts its members by how many shards they keep, so the least and the most need no walk.
 
-## Not done
+## An adoption
 
-Adopting 2 million streams still takes 200 ms, once in a pool's life. Its answer depends on every stream's name, phase, token and cursor, so steps would need a pool that is half made,
-and rules for each command that meets one. A bitmap of names that follow each other would spare the names, but reading the streams' records alone is 128 MB. Neither was built.
+Its answer depends on every stream's name, phase, token and cursor. Steps would need a pool that is half made, and rules for each command that meets one, so the one step was made short instead.
+The names now remember which ids count up in a row, so a row is judged by its first name. The three passes over the streams' records became one.
+
+`BenchmarkAdoption` has 2 million free streams. The longest of three steps fell from 147 to 5.9 ms, and with partitions from 164 to 6.5 ms. That misses the 5 ms, and is the time that it takes to read 128 MB.
+Less would need a summary of each chunk of records, which every append would have to keep. Streams that are held are still marked one by one, which was not timed.
+
+Run again beside that, revoking a key took 1.5 ms, a new cap 2.3 ms and a scrape 0.15 ms. `set drain` took DRAIN.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -17,37 +16,59 @@ type stretch struct {
 	id           wire.ShardID
 	index, count uint32
 	exists       bool
+	// These say whether any of the streams is held or has a cursor, and give their highest token.
+	held, hasCursor bool
+	token           wire.Token
+}
+
+// take adds the next so many streams. It is the only pass over them all.
+func (s *stretch) take(m *Machine, streams uint32) {
+	var phases phase
+	var cursors uint8
+	token := s.token
+	for _, sh := range m.shards.written(uint32(s.id)+s.count, streams) {
+		phases, cursors, token = phases|sh.phase, cursors|sh.cursorLen, max(token, sh.token)
+	}
+	s.count, s.held, s.hasCursor, s.token = s.count+streams, s.held || phases != vacant, s.hasCursor || cursors > 0, token
 }
 
 // planAdoption returns all of a new pool's shards in order, or says why it cannot have them.
 func (m *Machine) planAdoption(spec *pb.PoolSpec) (plan []stretch, err error) {
 	var found []stretch
-	stem := []byte(spec.GetName() + "/")
 	for id := wire.ShardID(0); int(id) < m.shardCount && len(found) <= maxExtents; id++ {
 		if e := m.extentOf(id); e != nil {
-			id += wire.ShardID(e.count - 1)
+			id = e.id + wire.ShardID(e.count-1)
 			continue
 		}
 		if next := skipSpare(m.spare, id); next != id {
 			id = next - 1
 			continue
 		}
-		if !bytes.HasPrefix(m.names.of(id), stem) {
+		name, row := m.names.of(id), m.names.inRow(id)
+		if !hasStem(name, spec.GetName()) {
+			id += wire.ShardID(row - 1)
 			continue
 		}
-		name := string(m.names.of(id))
-		pool, index, ok := splitName(name)
-		switch last := len(found) - 1; {
-		case !ok || pool != spec.GetName():
-		case index >= spec.GetShards():
+		_, index, ok := splitName(string(name))
+		if !ok {
+			continue
+		} else if index >= spec.GetShards() {
 			return nil, invalid("the stream %q lies past the end of a pool of %d shards: make the pool large enough for all of its streams", name, spec.GetShards())
-		case spec.GetPartitions() > 0 && m.shard(id).phase != vacant:
-			return nil, pb.Errorf(pb.Code_CODE_REFUSED, "the stream %q is held, and a pool with partitions adopts only streams that are free: stop its writer first", name)
-		case last >= 0 && found[last].id+wire.ShardID(found[last].count) == id && found[last].index+found[last].count == index:
-			found[last].count++
-		default:
-			found = append(found, stretch{id, index, 1, true})
 		}
+		if last := len(found) - 1; last < 0 || found[last].id+wire.ShardID(found[last].count) != id || found[last].index+found[last].count != index {
+			found = append(found, stretch{id: id, index: index, exists: true})
+		}
+		s := &found[len(found)-1]
+		if row = min(row, spec.GetShards()-index); len(found) > maxExtents {
+			row = 1
+		}
+		if s.take(m, row); s.held && spec.GetPartitions() > 0 {
+			for m.shard(id).phase == vacant {
+				id++
+			}
+			return nil, pb.Errorf(pb.Code_CODE_REFUSED, "the stream %q is held, and a pool with partitions adopts only streams that are free: stop its writer first", m.name(id))
+		}
+		id += wire.ShardID(row - 1)
 	}
 	slices.SortFunc(found, func(a, b stretch) int { return cmp.Compare(a.index, b.index) })
 	next := uint32(0)
@@ -74,11 +95,11 @@ func (m *Machine) adopt(p *pool, plan []stretch) {
 			continue
 		}
 		m.addExtent(extent{pool: p, id: s.id, index: s.index, count: s.count, adopted: m.index})
-		for i := range s.count {
+		if p.inner != nil {
+			p.adoptedToken = max(p.adoptedToken, s.token)
+		}
+		for i := range s.count * uint32(one(s.held)) {
 			id := s.id + wire.ShardID(i)
-			if p.inner != nil {
-				p.adoptedToken = max(p.adoptedToken, m.shard(id).token)
-			}
 			if phase := m.shard(id).phase; phase != vacant {
 				m.markByName(p, m.editShard(id), true)
 				p.countPhase(s.index+i, vacant, phase)
@@ -115,7 +136,7 @@ func (m *Machine) checkAdoptedCursors(spec *pb.PoolSpec, plan []stretch) error {
 		return nil
 	}
 	for _, s := range plan {
-		for id := s.id; s.exists && id < s.id+wire.ShardID(s.count); id++ {
+		for id := s.id; s.hasCursor && id < s.id+wire.ShardID(s.count); id++ {
 			if m.shard(id).cursorLen > 0 {
 				return pb.Errorf(pb.Code_CODE_REFUSED, "the stream %q has a cursor, but its block would start with none and store its items again: create the pool paused, %s",
 					m.name(id), setBlockCursors)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"hash/maphash"
 	"sort"
 	"strconv"
@@ -28,6 +29,41 @@ type names struct {
 	byName map[uint32]wire.ShardID
 	// byStem has, for each P, one shard that is named like a shard of a pool P.
 	byStem map[uint32]wire.ShardID
+	// rows are adjacent ids whose names differ only by counting up, so that an adoption need not read each. They ascend.
+	// All but the last have leastInRow ids or more. lastNumber is that of the last row's last name.
+	rows       []idRange
+	lastNumber uint32
+}
+
+const leastInRow = 64
+
+// inRow returns how many ids from one on are known to have such names.
+func (n *names) inRow(id wire.ShardID) uint32 {
+	if i := sort.Search(len(n.rows), func(i int) bool { return n.rows[i].end() > id }); i < len(n.rows) && n.rows[i].first <= id {
+		return uint32(n.rows[i].end() - id)
+	}
+	return 1
+}
+
+func (n *names) addToRows(id wire.ShardID, stem string, number uint32) {
+	var last idRange
+	if len(n.rows) > 0 {
+		last = n.rows[len(n.rows)-1]
+	}
+	if id < last.end() { // it was a spare one
+		return
+	} else if last.count > 0 && id == last.end() && number > 0 && number-1 == n.lastNumber && hasStem(n.of(id-1), stem) {
+		n.rows[len(n.rows)-1].count++
+	} else if last.count > 0 && last.count < leastInRow {
+		n.rows[len(n.rows)-1] = idRange{id, 1}
+	} else {
+		n.rows = append(n.rows, idRange{id, 1})
+	}
+	n.lastNumber = number
+}
+
+func hasStem(name []byte, stem string) bool {
+	return bytes.LastIndexByte(name, '/') == len(stem) && string(name[:len(stem)]) == stem
 }
 
 func newNames() names {
@@ -81,7 +117,8 @@ func (n *names) add(id wire.ShardID, name string) {
 
 	_, key, _ := n.find(name)
 	n.byName[key] = id
-	if stem, _, ok := splitName(name); ok {
+	if stem, number, ok := splitName(name); ok {
+		n.addToRows(id, stem, number)
 		if _, key, ok := n.findStem(stem); !ok {
 			n.byStem[key] = id
 		}
