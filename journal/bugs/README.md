@@ -1064,6 +1064,10 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 ## The archive
 
+**A bound was missing or wrong**
+
+- [A long history's list of runs did not fit a frame](list-of-runs-outgrows-a-frame.md)
+
 **A case was left out**
 
 - [A move and a backup did not use the second copy of an index](move-and-backup-ignore-the-copy-of-an-index.md)
