@@ -142,6 +142,7 @@ The last column marks each entry whose design has been replaced since.
 | [a-year-of-objects](a-year-of-objects.md) | Writing, listing and expiring a year of history, with its roofline, and what still grows | |
 | [searching-before-a-loss](searching-before-a-loss.md) | The places that are searched before events count as lost, moved or erased | |
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
+| [erasing-by-patches](erasing-by-patches.md) | Having the store take a few events out of a large object, with the roofline | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next three |
 | [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |
 | [holes-in-backups](holes-in-backups.md) | Backups that restored with missing events, and the check that finds them | After a vouch, by [epochs-in-storage](epochs-in-storage.md) |

@@ -46,5 +46,5 @@ The first version left one copy of an evicted index, so [one bit could cost an o
 - The scrub and `verify` check the copy of an index that the node has evicted, and write it again from the object. The node that leads also lists the copies every six hours, and after a move.
 - A new disk takes a run from its ledger only if the copy is listed. It does not read that copy, which would take a year's 15 TB: the node that wrote it has, and evicts nothing until then.
   So it now needs the archive to answer first, and it fetches the indexes of an older archive until some node has evicted them.
-- A copy is uploaded by the rule of `models/locator.pml`. While an erasure may concern a run, its index is not evicted.
+- A copy is uploaded by the rule of `models/locator.pml`. While an erasure may concern a run, its index is evicted only if the copy is there already.
 - Each node of a set may upload the same copy at once. That is 55 MB beside an object of 18 GB, so we let them.

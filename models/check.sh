@@ -118,6 +118,11 @@ for flaw in NO_SYNC TRUST_LISTED LOOK_ONCE; do
   expect unsafe collect FLAW=$flaw
 done
 
+expect safe patch FLAW=NONE
+for flaw in TRUST_COPY TELL_SUM OVERWRITE; do
+  expect unsafe patch FLAW=$flaw
+done
+
 expect safe parts FLAW=NONE
 for flaw in TRUST_COMMIT FIRST_PART TRUST_WHOLE; do
   expect unsafe parts FLAW=$flaw

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -178,16 +179,22 @@ func (r round) erase() error {
 	}
 	var failure error
 	var turn uploadTurn
-	trims := sync.OnceValue(r.copyTrims)
+	trims, began, patching := sync.OnceValue(r.copyTrims), r.cfg.Clock.Now(), false
 	for _, in := range r.settled() {
-		if (inArchive || !in.Archived) && !turn.skips(in) && !r.erasure.isClean(index, in.Info) && r.ctx.Err() == nil && trims() != nil {
-			failure = cmp.Or(failure, turn.note(r.set, r.cleanRun(index, in, trims())))
+		if in.Archived && (!inArchive || patching) || turn.skips(in) || r.erasure.isClean(index, in.Info) || r.archiver.IsPatched(in.Info) || r.ctx.Err() != nil || trims() == nil {
+			continue
+		}
+		err := r.cleanRun(index, in, trims())
+		if patching = patching || errors.Is(err, errAwaitsPatches) || r.archiver.IsPatched(in.Info) && r.cfg.Clock.Now().Sub(began) >= patchesFor; !errors.Is(err, errAwaitsPatches) {
+			failure = cmp.Or(failure, turn.note(r.set, err))
 		}
 	}
 	switch failure = cmp.Or(r.ctx.Err(), failure); {
 	case failure != nil:
 	case onDisk:
 		failure = r.endOnDisk(r.ctx, e)
+	case patching: // listing the whole archive can wait
+		r.archiver.NoteErasing(index)
 	case e.GetDisks() == index && r.archiver.Erased() == index:
 		failure = r.eraseLocators(r.ctx, index)
 	case e.GetDisks() == index: // no node has anything else to upload any more
@@ -242,7 +249,7 @@ func (r round) cleanRun(index uint64, in catalog.Run, trims *trimmedStreams) err
 		return err
 	})
 	if err == nil && dirty {
-		clean, err = r.shrink(c, in, trims.first)
+		clean, err = r.patchOrShrink(c, index, in, trims.first)
 	}
 	if err == nil && clean != (run.Info{}) {
 		r.erasure.markClean(index, clean)

@@ -120,7 +120,8 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 		if room >= 0 {
 			room, err = c.keep(ctx, r, room)
 		}
-		if room < 0 && c.held[r] > 0 && (behind && located < r.Through && r.Through <= c.inherited || !c.archiver.MayIndex(r.Info)) {
+		// While an erasure may concern a run, only the node that has found it clean writes the copy. The others follow, or their disks would fill.
+		if room < 0 && c.held[r] > 0 && (behind && located < r.Through && r.Through <= c.inherited || !c.archiver.MayIndex(r.Info) && !c.archiver.HasIndexCopy(ctx, r.Info)) {
 			waits = true
 		} else if room < 0 && c.held[r] > 0 {
 			if err = c.evictIndex(ctx, r); err == nil {

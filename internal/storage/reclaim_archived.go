@@ -92,9 +92,7 @@ func (r round) expireGroup(group catalog.Runs, trims *trimmedStreams) (done bool
 		return false, nil
 	}
 	defer r.release(c)
-	r.mu.Lock()
-	c.bytes, c.scratch = marks, 0 // or else other jobs would leave room for all of its events
-	r.mu.Unlock()
+	r.reserve(c, marks) // or else other jobs would leave room for all of its events
 	if !r.hasRoomBeside(c, marks+mergeReserve) {
 		return false, nil
 	}

@@ -98,3 +98,42 @@ func TestUploadsAndExpiryInALargeBucketSurviveKills(t *testing.T) {
 	withKills("3211")
 	n.check()
 }
+
+// Each round is cut off a little later than the last, with a power cut, until the erasure has ended.
+func TestPatchesInS3SurviveKills(t *testing.T) {
+	fs, kills := newMem(1), 0
+	p := newPatchable(t, fs, s3Bucket(t), 2, 50<<10)
+	p.reachArchive()
+	for wait := time.Millisecond; !p.hasEnded(); wait = wait * 5 / 4 {
+		ctx, kill := context.WithTimeout(t.Context(), wait)
+		for ctx.Err() == nil && !p.hasEnded() {
+			_ = p.tryErase(ctx)
+			p.archived = p.record.runs
+			p.poll()
+			change, _ := p.call().Archive(ctx, true)
+			p.record.runs = slices.DeleteFunc(slices.Clone(p.record.runs), func(name string) bool { return slices.Contains(change.GetRemove(), name) })
+			for _, added := range change.GetAdd() {
+				p.record.runs = append(p.record.runs, added.GetName())
+			}
+		}
+		if kill(); !p.hasEnded() {
+			p.shut()
+			fs.Crash()
+			p.open()
+			p.seal()
+			kills++
+		}
+	}
+	t.Logf("the erasure took %d kills", kills)
+	p.checkErased()
+}
+
+func TestS3TakesAPatch(t *testing.T) {
+	p := newPatchable(t, newMem(1), s3Bucket(t), 1, 17<<10)
+	p.reachArchive()
+	if must(t, p.tryErase(t.Context())); p.countRuns(hasEventsHere) > 0 {
+		t.Error("the object was written again")
+	}
+	p.finish()
+	p.checkErased()
+}

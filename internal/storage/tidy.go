@@ -130,6 +130,13 @@ func (s *set) widen(c *claim, parts catalog.Runs) bool {
 	return true
 }
 
+// reserve corrects the most that a job may write.
+func (s *set) reserve(c *claim, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.bytes = bytes
+}
+
 func (s *set) release(c *claim) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

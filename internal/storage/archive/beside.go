@@ -15,6 +15,8 @@ import (
 // So before the first is sent, single requests must tie the upload to an object that only the right bucket has.
 // See journal/archive-address.md.
 
+var errUntied = errors.New("the store neither copies the object into it with UploadPartCopy, nor lists the uploads that have a prefix")
+
 // tieUpload fails unless an upload is in the bucket that has an object. listed must fail unless one listing shows both that
 // object and the one that it is given.
 func (a *Archive) tieUpload(ctx context.Context, b multipart, name, upload, object string, listed func(written string) error) error {
@@ -41,7 +43,7 @@ func (a *Archive) tieUpload(ctx context.Context, b multipart, name, upload, obje
 	err = a.call(ctx, what, patientTries, callTimeout, func(ctx context.Context) error {
 		uploads, err := b.firstUploads(ctx, name)
 		if err == nil && (!slices.Contains(uploads, upload) || !slices.Contains(uploads, twinUpload)) {
-			return errors.New("the store neither copies the object into it with UploadPartCopy, nor lists the uploads that have a prefix")
+			return errUntied
 		}
 		return err
 	})

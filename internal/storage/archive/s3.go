@@ -34,6 +34,8 @@ type s3 struct {
 	large atomic.Bool
 	// pageSize is nil until a listing has been cut short.
 	pageSize atomic.Pointer[int32]
+	// does is the most that the store has done for PutLike.
+	does atomic.Int32
 }
 
 func openS3(address s3Address, cluster string) *s3 {
@@ -82,11 +84,14 @@ func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
 	return aws.ToString(begun.UploadId), err
 }
 
+func (s *s3) source(object string) *string {
+	return new(strings.ReplaceAll((&url.URL{Path: s.bucket + "/" + s.prefix + object}).EscapedPath(), "+", "%2B"))
+}
+
 // Stores differ in how they say that they cannot copy, and in how they say that the object is missing. So any refusal gives false.
 func (s *s3) copyIntoUpload(ctx context.Context, name, upload, object string) (bool, error) {
-	source := (&url.URL{Path: s.bucket + "/" + s.prefix + object}).EscapedPath()
 	copied, err := request(ctx, s.s3Client, s.UploadPartCopy, &sdk.UploadPartCopyInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload,
-		PartNumber: new(int32(1)), CopySource: new(strings.ReplaceAll(source, "+", "%2B"))})
+		PartNumber: new(int32(1)), CopySource: s.source(object)})
 	if r := refusalIn(err); err != nil && !errors.Is(err, errWrongReply) && (r.status == 0 || r.passes()) {
 		return false, err
 	}
@@ -94,23 +99,34 @@ func (s *s3) copyIntoUpload(ctx context.Context, name, upload, object string) (b
 }
 
 func (s *s3) putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (string, error) {
+	return s.putSummedPart(ctx, name, upload, number, data, nil)
+}
+
+func (s *s3) putSummedPart(ctx context.Context, name, upload string, number int, data *io.SectionReader, crc32c *string) (string, error) {
 	sum, err := contentMD5(data)
 	if err != nil {
 		return "", err
 	}
 	part, err := request(ctx, s.s3Client, s.UploadPart, &sdk.UploadPartInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload,
-		PartNumber: new(int32(number)), Body: fromStart(data), ContentMD5: sum})
+		PartNumber: new(int32(number)), Body: fromStart(data), ContentMD5: sum, ChecksumCRC32C: crc32c})
 	return aws.ToString(part.ETag), err
 }
 
 func (s *s3) joinParts(ctx context.Context, name, upload string, tags []string) error {
-	parts := new(types.CompletedMultipartUpload)
+	return s.join(ctx, name, upload, completed(tags))
+}
+
+func completed(tags []string) (parts []types.CompletedPart) {
 	for i, tag := range tags {
-		parts.Parts = append(parts.Parts, types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &tag})
+		parts = append(parts, types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &tag})
 	}
+	return parts
+}
+
+func (s *s3) join(ctx context.Context, name, upload string, parts []types.CompletedPart) error {
 	err := storing(ctx, func(ifNoneMatch *string) error {
 		_, err := request(ctx, s.s3Client, s.CompleteMultipartUpload, &sdk.CompleteMultipartUploadInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload,
-			MultipartUpload: parts, IfNoneMatch: ifNoneMatch})
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}, IfNoneMatch: ifNoneMatch})
 		return err
 	})
 	if refusalIn(err).code == noSuchUpload {

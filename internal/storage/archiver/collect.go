@@ -22,6 +22,9 @@ import (
 // KeepLocal if that is shorter.
 const deleteGrace = time.Minute
 
+// collectsFor bounds a round that reads many successors through, since new runs wait for it.
+const collectsFor = time.Minute
+
 // sweptAtOnce is how many of the unchanged runs each of the collector's listings covers, by turns. That is about one request.
 const sweptAtOnce = 900
 
@@ -91,9 +94,11 @@ func (ar *Archiver) collect(ctx context.Context, ledger ledgerRuns) error {
 		c.listedAt, c.listedMilli, c.needless, c.uploadFailed = committed, now, needless, false
 		c.seen, c.listsAll = committed, false
 	}
-	checked := successors{}
+	checked, began := successors{}, ar.cfg.Clock.Now()
 	for _, name := range slices.Sorted(maps.Keys(c.needless)) { // so that an object goes soon after its successor was read
-		if now-c.needless[name] >= grace.Milliseconds() {
+		if len(checked) > 0 && ar.cfg.Clock.Now().Sub(began) > collectsFor {
+			break
+		} else if now-c.needless[name] >= grace.Milliseconds() {
 			if err := ar.deleteObject(ctx, name, checked); errors.Is(err, errUnsound) {
 				c.listedAt = nil // the successor may be put back
 			} else if err != nil {

@@ -35,9 +35,10 @@ func (ar *Archiver) Erasing() (index uint64, percent uint32) {
 	return e.index, e.percent
 }
 
-func (ar *Archiver) noteErasing(index uint64, archived catalog.Runs) {
+// NoteErasing works that out.
+func (ar *Archiver) NoteErasing(index uint64) {
 	var clean, all int64
-	for _, a := range archived.Overlap(0, index) {
+	for _, a := range ar.Committed().Overlap(0, index) {
 		if all += a.Bytes; ar.set.IsClean(index, a.Info) {
 			clean += a.Bytes
 		}
@@ -79,7 +80,7 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64, first func(wir
 	committed := ar.state().GetArchived()
 	archived, needed := Counting(committed), ar.neededObjects(committed)
 	clean := !slices.ContainsFunc(needed, func(name string) bool { info, _ := ar.ParseObject(name); return !ar.set.IsClean(index, info) })
-	ar.noteErasing(index, archived)
+	ar.NoteErasing(index)
 	dirty := func(name string) bool {
 		info, ours := ar.ParseObject(name)
 		return ours && (!ar.set.IsClean(index, info) || ar.isOfLostHistory(info, index, archived))

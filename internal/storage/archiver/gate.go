@@ -52,7 +52,7 @@ func (ar *Archiver) checkSuccessor(ctx context.Context, name string, checked suc
 	// An object with no events holds nothing. But if the successor is lost, its name may be all that shows the objects before it to be of this history.
 	if info.Events > 0 {
 		if _, seen := checked[a.Info]; !seen {
-			checked[a.Info] = ar.CheckHolds(ctx, a.Info)
+			checked[a.Info] = ar.checkReplaces(ctx, a.Info)
 		}
 		if err := checked[a.Info]; err != nil {
 			return err

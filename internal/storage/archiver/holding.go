@@ -104,6 +104,10 @@ func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
 // CheckHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set finds it,
 // this node has just read all of it, one listing shows it beside the cluster's claim, and it is synced. The cheap checks come first.
 func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
+	return ar.checkHoldsBy(ctx, info, func() error { return ar.Verify(ctx, info) })
+}
+
+func (ar *Archiver) checkHoldsBy(ctx context.Context, info run.Info, verify func() error) error {
 	if err := ar.Find(ctx, info); err != nil {
 		return unsound(err)
 	}
@@ -113,7 +117,7 @@ func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
 	if err := ar.checkShared(ctx); err != nil {
 		return err
 	}
-	if err := ar.Verify(ctx, info); err != nil {
+	if err := verify(); err != nil {
 		return err
 	}
 	return ar.checkListedAndSynced(ctx, ar.ObjectName(info))

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -107,7 +109,7 @@ func (ar *Archiver) WithIndexCopy(ctx context.Context, runs catalog.Runs) (catal
 	places, err := ar.cfg.Places.holding()
 	for i, at := range places {
 		left := i < len(places)-1
-		listed, err := ar.listPlace(ctx, at, left, ar.namesOf(runs[0].After, runs[len(runs)-1].Through))
+		listed, err := ar.listBeside(ctx, at, left, runs)
 		if err != nil && !left { // the archive may be moving because its old address fails
 			return nil, err
 		} else if err == nil {
@@ -119,6 +121,35 @@ func (ar *Archiver) WithIndexCopy(ctx context.Context, runs catalog.Runs) (catal
 		_, listed := slices.BinarySearch(names, ar.indexCopyName(r.Info))
 		return !listed
 	}), err
+}
+
+// A page of a listing takes a store a tenth of a second, and a year has over a hundred. So stretches of so many runs are listed side by side.
+const runsInAListing, listingsAtOnce = 2000, 32
+
+// listBeside returns a listing that has the objects of some runs.
+func (ar *Archiver) listBeside(ctx context.Context, at place, left bool, runs catalog.Runs) ([]string, error) {
+	size := runsInAListing
+	if at.IsFolder() || at.ArchivePlace == nil { // each listing is whole
+		size = len(runs)
+	}
+	stretches := slices.Collect(slices.Chunk(runs, size))
+	listed := make([][]string, len(stretches))
+	listings, ctx := errgroup.WithContext(ctx)
+	listings.SetLimit(listingsAtOnce)
+	for i, runs := range stretches {
+		listings.Go(func() (err error) {
+			listed[i], err = ar.listPlace(ctx, at, left, ar.namesOf(runs[0].After, runs[len(runs)-1].Through))
+			return err
+		})
+	}
+	err := listings.Wait()
+	return slices.Concat(listed...), err
+}
+
+// HasIndexCopy reports whether the archive has any copy of an index, sound or not.
+func (ar *Archiver) HasIndexCopy(ctx context.Context, info run.Info) bool {
+	_, err := object{ar.cfg.Places, ctx, ar.indexCopyName(info), math.MaxInt64, oneStream}.ReadAt(make([]byte, 1), 0)
+	return err == nil
 }
 
 // RestoreIndex fills the empty file of a run from the second copy of its index. Reads then do without the object's own,

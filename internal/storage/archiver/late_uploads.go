@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -33,10 +32,10 @@ type guardedUpload struct {
 	askedAt atomic.Pointer[clock.Instant]
 }
 
-func (ar *Archiver) guardUpload(ctx context.Context, r catalog.Run, file io.ReaderAt) io.ReaderAt {
+func (ar *Archiver) guardUpload(ctx context.Context, file io.ReaderAt, mayFollow func(erased uint64) bool) io.ReaderAt {
 	agrees := func(ctx context.Context, peer *pb.Member) error {
 		erased, err := ar.set.AskErased(ctx, peer)
-		if err == nil && !ar.set.MayShare(erased, r) {
+		if err == nil && !mayFollow(erased) {
 			err = fmt.Errorf("node %d: the run may hold events that have been erased", peer.GetId())
 		}
 		return err

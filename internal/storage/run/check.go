@@ -33,7 +33,7 @@ func (r *Reader) Check(ctx context.Context, blocks io.ReaderAt, want Contents) e
 	}
 	spans := r.Audit(blocks)
 	defer spans.Close()
-	if err := r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want); err != nil {
+	if err := r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want, new(uint64)); err != nil {
 		return err
 	} else if err := spans.CheckIndex(ctx); err != nil {
 		return err
@@ -68,7 +68,8 @@ func (p *stepper) eventsTo(end wire.Seq) ([]Event, error) {
 	return events[p.at-p.span.First : end-p.span.First], nil
 }
 
-func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents) error {
+// checkSpans counts the events that it has compared, besides any that got passes over and adds by itself.
+func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents, events *uint64) error {
 	var sum uint64
 	first, compare := c.First, sameEvents
 	if c.EventSum != 0 {
@@ -82,12 +83,11 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents)
 	}
 	kept := firsts{of: first}
 	pacer := priority.PacerOf(ctx)
-	var events uint64
 	for {
 		hasMore, wantsMore := got.more(), want.more()
 		if err := cmp.Or(got.Err(), want.Err(), ctx.Err()); err != nil {
 			return err
-		} else if !hasMore && !wantsMore && events == r.info.Events {
+		} else if !hasMore && !wantsMore && *events == r.info.Events {
 			if sum != c.EventSum {
 				return ErrSumDiffers
 			}
@@ -113,7 +113,7 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents)
 			if err != nil {
 				return err
 			}
-			events += uint64(end - got.at)
+			*events += uint64(end - got.at)
 		}
 		if !same {
 			return fmt.Errorf("%w: at or after event %d of stream %d", ErrDiffers, want.at, want.span.Shard)

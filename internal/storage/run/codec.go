@@ -41,8 +41,8 @@ var (
 )
 
 func newZstdEncoder(options ...zstd.EOption) *zstd.Encoder {
-	return must(zstd.NewWriter(nil, append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10))...))
+	return must(zstd.NewWriter(nil, append([]zstd.EOption{zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(128 << 10)}, options...)...))
 }
 
 // must is for calls that fail only on options or sizes that are constants here.

@@ -175,10 +175,11 @@ func (c *FileCursor) Events() ([]Event, error) {
 }
 
 func (c *FileCursor) unpack() (err error) {
-	if len(c.packed) == 0 {
+	block := unpadded(c.packed)
+	if len(block) == 0 {
 		return damaged("a block is empty")
 	}
-	codec, apart, body := c.packed[0]&^withColumn, c.packed[0]&withColumn != 0, c.packed[1:]
+	codec, apart, body := block[0]&^withColumn, block[0]&withColumn != 0, block[1:]
 	if apart {
 		if body, err = c.subjects.open(body); err != nil {
 			return damaged("a block's subjects do not decompress: %v", err)

@@ -39,6 +39,8 @@
 //
 // Version 3 comes with version 5 of the cluster. It adds the subject index, which keys.go describes, a summary at the end
 // of the top, a quick codec for blocks with fingerprints, and the column of subjects in column.go.
+//
+// From version 7 of the cluster, a block may begin with padding, or be nothing else if its spans are all trimmed. See patch.go.
 package run
 
 import (

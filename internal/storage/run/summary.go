@@ -81,22 +81,22 @@ func (r *Reader) Audit(blocks io.ReaderAt) *Audit {
 }
 
 // Next implements Cursor.
-func (a *Audit) Next() bool {
-	if !a.FileCursor.Next() {
-		return false
-	}
-	if a.span.Trimmed {
-		a.keyer.add(hashOfMark(a.span), a.group.offset)
+func (a *Audit) Next() bool { return a.FileCursor.Next() && a.keyer.addSpan(a.FileCursor) }
+
+// addSpan makes the keys of a cursor's span. A failure becomes the cursor's.
+func (k *keyer) addSpan(c *FileCursor) bool {
+	if c.span.Trimmed {
+		k.add(hashOfMark(c.span), c.group.offset)
 		return true
 	}
 	var events []Event
-	events, a.err = a.Events()
+	events, c.err = c.Events()
 	for i := range events {
 		if e := &events[i]; isKeyed(e) {
-			a.keyer.add(hashOfEvent(e), a.group.offset)
+			k.add(hashOfEvent(e), c.group.offset)
 		}
 	}
-	return a.err == nil
+	return c.err == nil
 }
 
 // CheckIndex compares the subject index with the events, once the cursor has passed them all.

@@ -99,7 +99,7 @@ func (w *writer) copyBlock(c *FileCursor, kept *firsts, sum bool) (copied bool) 
 	if w.err == nil && !c.loaded {
 		w.err = c.readBlock()
 	}
-	g.spans, g.packed = append(g.spans, w.copied...), append(g.packed, c.packed...)
+	g.spans, g.packed = append(g.spans, w.copied...), append(g.packed, unpadded(c.packed)...)
 	w.err, w.footer.Events = cmp.Or(w.err, w.ctx.Err()), w.footer.Events+c.group.events
 	return true
 }

@@ -44,17 +44,27 @@ type Scratch interface {
 
 // Write writes a run. It fails if a stream's numbers go back, or in version 1 if they have a gap.
 func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
-	w := writers.Get().(*writer)
+	w := newWriter(ctx, dst, c)
 	defer w.recycle()
-	w.out.Reset(dst)
-	w.ctx, w.footer, w.makeScratch, w.pacer = ctx, footer{Header: c.Header}, c.Scratch, priority.PacerOf(ctx)
-	w.helpers, w.footer.version3, w.keyer.emit = c.Helpers, c.Version3 && c.chained(), w.addKey
-	w.sums = w.footer.version3
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
 	}
 	w.endGroup()
 	w.endBatch(0)
+	return w.finish(c)
+}
+
+func newWriter(ctx context.Context, dst io.Writer, c Contents) *writer {
+	w := writers.Get().(*writer)
+	w.out.Reset(dst)
+	w.ctx, w.footer, w.makeScratch, w.pacer = ctx, footer{Header: c.Header}, c.Scratch, priority.PacerOf(ctx)
+	w.helpers, w.footer.version3, w.keyer.emit = c.Helpers, c.Version3 && c.chained(), w.addKey
+	w.sums = w.footer.version3
+	return w
+}
+
+// finish writes the index.
+func (w *writer) finish(c Contents) (Info, error) {
 	w.endPage()
 	w.footer.IndexOffset, w.footer.SpanPages = w.offset, uint32(w.top.len())
 	w.unspill()
@@ -187,31 +197,39 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 		if whole == nil && BeginsBlock(c) {
 			w.endGroup()
 		}
-		first := kept.get(s.Shard)
 		w.addStream(s.Shard)
 		last = s
-		if s.Trimmed || s.End <= first {
-			s.Gap = s.Gap && s.End > first
-			w.addTrimmed(s)
-			continue
-		}
-		events, err := c.Events()
-		if err != nil {
+		if err := w.addSpan(c, kept.get(s.Shard)); err != nil {
 			return err
-		}
-		if s.First < first {
-			gone := first - s.First
-			w.addTrimmed(Span{Shard: s.Shard, First: s.First, End: first, LastIndex: events[gone-1].Index})
-			events = events[gone:]
-		}
-		for i := range events {
-			w.addEvent(s.Shard, &events[i])
 		}
 	}
 	if w.err != nil {
 		return w.err
 	}
 	return c.Err()
+}
+
+// addSpan adds a cursor's span, without the events below a number.
+func (w *writer) addSpan(c Cursor, first wire.Seq) error {
+	s := c.Span()
+	if s.Trimmed || s.End <= first {
+		s.Gap = s.Gap && s.End > first
+		w.addTrimmed(s)
+		return nil
+	}
+	events, err := c.Events()
+	if err != nil {
+		return err
+	}
+	if s.First < first {
+		gone := first - s.First
+		w.addTrimmed(Span{Shard: s.Shard, First: s.First, End: first, LastIndex: events[gone-1].Index})
+		events = events[gone:]
+	}
+	for i := range events {
+		w.addEvent(s.Shard, &events[i])
+	}
+	return nil
 }
 
 func (w *writer) addStream(id wire.ShardID) {
@@ -307,14 +325,23 @@ func (w *writer) endGroup() {
 
 // writeGroup writes a block and adds its spans to the open page.
 func (w *writer) writeGroup(g *endedGroup) {
-	w.beginPage(key{g.spans[0].Shard, uint64(g.spans[0].First)})
 	for _, hash := range g.hashes {
 		w.keyer.add(hash, w.offset)
 	}
+	w.listGroup(g.spans, uint64(len(g.packed)), checksum(g.packed))
 	w.write(g.packed)
-	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(g.packed))), checksum(g.packed))
-	w.pages = binary.AppendUvarint(w.pages, uint64(len(g.spans)))
-	for _, s := range g.spans {
+	if len(w.pages)-w.pageStart >= pageTarget {
+		w.endPage()
+		w.spill()
+	}
+}
+
+// listGroup adds to the open page the spans of the block that comes next.
+func (w *writer) listGroup(spans []Span, size uint64, sum uint32) {
+	w.beginPage(key{spans[0].Shard, uint64(spans[0].First)})
+	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, size), sum)
+	w.pages = binary.AppendUvarint(w.pages, uint64(len(spans)))
+	for _, s := range spans {
 		count := uint64(s.End-s.First) << 1
 		if s.Trimmed {
 			count |= 1
@@ -324,10 +351,6 @@ func (w *writer) writeGroup(g *endedGroup) {
 		}
 		w.pages = varint.Append(w.pages, uint64(s.Shard-w.pageShard), uint64(s.First), count, s.Bytes, s.LastIndex-w.footer.After)
 		w.pageShard = s.Shard
-	}
-	if len(w.pages)-w.pageStart >= pageTarget {
-		w.endPage()
-		w.spill()
 	}
 }
 

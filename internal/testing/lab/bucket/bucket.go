@@ -5,9 +5,12 @@ package bucket
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net"
@@ -42,6 +45,8 @@ type Bucket struct {
 	objects map[string][]byte
 	uploads map[string]*upload
 	gets    Gets
+	// sums has the CRC-32C of each object whose upload asked for it.
+	sums map[string]string
 }
 
 // Gets counts reads of objects.
@@ -57,11 +62,13 @@ func (b *Bucket) Gets() Gets {
 type upload struct {
 	key   string
 	parts map[int][]byte
+	// summed says that it has asked for the object's checksum.
+	summed bool
 }
 
 // New returns an empty bucket, in which each request takes the delay besides the time for its bytes.
 func New(delay time.Duration) *Bucket {
-	return &Bucket{delay: delay, objects: map[string][]byte{}, uploads: map[string]*upload{}}
+	return &Bucket{delay: delay, objects: map[string][]byte{}, uploads: map[string]*upload{}, sums: map[string]string{}}
 }
 
 // Listen serves the bucket on loopback until the server is closed, and returns its address as an archive.
@@ -87,6 +94,7 @@ func (b *Bucket) put(key string, data []byte) {
 		b.keys = slices.Insert(b.keys, i, key)
 	}
 	b.objects[key] = data
+	delete(b.sums, key)
 }
 
 // Objects returns all of them, by key. The caller must not change their bytes.
@@ -108,6 +116,7 @@ var (
 	errNoKey       = refusal{http.StatusNotFound, "NoSuchKey"}
 	errNoUpload    = refusal{http.StatusNotFound, "NoSuchUpload"}
 	errExists      = refusal{http.StatusPreconditionFailed, "PreconditionFailed"}
+	errBadRange    = refusal{http.StatusBadRequest, "InvalidArgument"}
 	errUnsupported = refusal{http.StatusNotImplemented, "NotImplemented"}
 )
 
@@ -120,9 +129,10 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if query.Has("list-type") || query.Has("versions") {
 		delay *= pageDelays
 	}
-	time.Sleep(delay + transferTime(len(body)))
+	from, end := copiedRange(r)
+	time.Sleep(delay + transferTime(len(body)+end-from))
 	w.Header().Set("ETag", `"mock"`)
-	if key != "" && r.Method == http.MethodGet {
+	if key != "" && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
 		err = b.get(w, r, key)
 	} else {
 		var reply string
@@ -143,6 +153,14 @@ func keyOf(path string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(strings.TrimPrefix(path, "/"), bucketName), "/")
 }
 
+// copiedRange returns zeros unless a request is to copy a part of an object. That is taken to be as slow as sending it.
+func copiedRange(r *http.Request) (from, end int) {
+	if _, err := fmt.Sscanf(r.Header.Get("X-Amz-Copy-Source-Range"), "bytes=%d-%d", &from, &end); err != nil || from < 0 || end < from {
+		return 0, 0
+	}
+	return from, end + 1
+}
+
 func transferTime(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / bytesPerSecond * float64(time.Second))
 }
@@ -150,6 +168,9 @@ func transferTime(bytes int) time.Duration {
 func (b *Bucket) get(w http.ResponseWriter, r *http.Request, key string) error {
 	b.mu.Lock()
 	data, ok := b.objects[key]
+	if sum := b.sums[key]; sum != "" && r.Header.Get("X-Amz-Checksum-Mode") != "" {
+		w.Header().Set("X-Amz-Checksum-Crc32c", sum)
+	}
 	b.mu.Unlock()
 	if !ok {
 		return errNoKey
@@ -197,7 +218,7 @@ func (b *Bucket) answer(r *http.Request, key string, query url.Values, body []by
 		return element("ListMultipartUploadsResult", reply), nil
 	case query.Has("uploads"):
 		id := rand.Text()
-		b.uploads[id] = &upload{key, map[int][]byte{}}
+		b.uploads[id] = &upload{key, map[int][]byte{}, r.Header.Get("X-Amz-Checksum-Algorithm") == "CRC32C" && r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"}
 		return element("InitiateMultipartUploadResult", text("UploadId", id)), nil
 	case query.Has("uploadId"):
 		return b.continueUpload(r, query, body)
@@ -210,6 +231,7 @@ func (b *Bucket) answer(r *http.Request, key string, query url.Values, body []by
 			b.keys = slices.Delete(b.keys, i, i+1)
 		}
 		delete(b.objects, key)
+		delete(b.sums, key)
 		return "", nil
 	}
 	return "", errUnsupported
@@ -222,12 +244,14 @@ func (b *Bucket) continueUpload(r *http.Request, query url.Values, body []byte) 
 	switch u := b.uploads[id]; {
 	case u == nil:
 		return "", errNoUpload
-	case r.Header.Get("X-Amz-Copy-Source-Range") != "":
-		return "", errUnsupported
 	case source != "":
 		data, ok := b.objects[keyOf(source)]
 		if !ok {
 			return "", errNoKey
+		} else if from, end := copiedRange(r); end > len(data) {
+			return "", errBadRange
+		} else if end > 0 {
+			data = data[from:end]
 		}
 		u.parts[number] = data
 		return element("CopyPartResult", text("ETag", "mock")), nil
@@ -239,7 +263,10 @@ func (b *Bucket) continueUpload(r *http.Request, query url.Values, body []byte) 
 		for _, n := range slices.Sorted(maps.Keys(u.parts)) {
 			parts = append(parts, u.parts[n])
 		}
-		b.put(u.key, bytes.Join(parts, nil))
+		if b.put(u.key, bytes.Join(parts, nil)); u.summed {
+			sum := crc32.Checksum(b.objects[u.key], crc32.MakeTable(crc32.Castagnoli))
+			b.sums[u.key] = base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
+		}
 		reply = element("CompleteMultipartUploadResult", "")
 	}
 	delete(b.uploads, id)
