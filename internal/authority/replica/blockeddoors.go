@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
@@ -62,23 +63,22 @@ func (s *storeTimes) brisk(now int64) (found []wire.SetID) {
 	return found
 }
 
-// doorsReach leaves out the doors that are silent, and those that take no clients.
-func (r *Replica) doorsReach() (all []doorReach) {
-	members := r.raft.Load().Members
-	r.doors.mu.RLock()
-	defer r.doors.mu.RUnlock()
-	for _, l := range r.doors.links {
-		d := doorReach{addr: l.gateway, server: l.server, storing: l.stores.brisk(r.beats.Load())}
+// reach leaves out the doors that are silent, and those that take no clients.
+func (d *doors) reach(members []*pb.Member, now int64) (all []doorReach) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
+		door := doorReach{addr: l.gateway, server: l.server, storing: l.stores.brisk(now)}
 		for _, m := range members {
 			if m.GetId() == l.server {
-				d.addr = m.GetDoorAddr()
+				door.addr = m.GetDoorAddr()
 			}
 		}
 		if blocked := l.blocked.Load(); blocked != nil {
-			d.blocked = *blocked
+			door.blocked = *blocked
 		}
-		if d.addr != "" && l.answers() {
-			all = append(all, d)
+		if door.addr != "" && l.answers() {
+			all = append(all, door)
 		}
 	}
 	return all
@@ -97,7 +97,7 @@ func (r *Replica) blockedDoors() []blockedDoor {
 	if health == nil {
 		return nil
 	}
-	return findBlocked(r.doorsReach(), func(set wire.SetID) bool {
+	return findBlocked(r.doors.reach(r.raft.Load().Members, r.beats.Load()), func(set wire.SetID) bool {
 		return int(set) < len(health.Sets) && health.Sets[set].GetSlots() > 0 && !sets.Stopped(health.Sets[set])
 	})
 }

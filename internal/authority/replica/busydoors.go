@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -24,10 +25,9 @@ type doorLoad struct {
 	link *doorLink
 }
 
-// balanceDoors compares the doors that clients should use: the gateways, or else the followers' doors.
-func (r *Replica) balanceDoors() {
-	s, d := r.raft.Load(), &r.doors
-	if !s.Leading || r.beats.Load()%balanceBeats != 0 {
+// balance compares the doors that clients should use: the gateways, or else the followers' doors.
+func (d *doors) balance(s *controller.RaftView, now int64) {
+	if !s.Leading || now%balanceBeats != 0 {
 		return
 	}
 	d.mu.RLock()
@@ -35,7 +35,7 @@ func (r *Replica) balanceDoors() {
 	var loads []doorLoad
 	hasGateways := len(d.gatewaysLocked()) > 0
 	for _, l := range d.links {
-		addr := r.doorAddr(l)
+		addr := d.addr(l, s.Members)
 		if addr != "" && (l.gateway != "") == hasGateways && l.answers() && !slices.Contains(d.slow, addr) {
 			loads = append(loads, doorLoad{addr, l.load.Load(), l})
 		}

@@ -25,6 +25,7 @@ const (
 
 // doors are the doors that are linked to this server.
 type doors struct {
+	self  uint64 // this server
 	mu    sync.RWMutex
 	last  uint32
 	links map[uint32]*doorLink
@@ -60,10 +61,10 @@ type doorLink struct {
 
 func (l *doorLink) answers() bool { return l.silent.Load() <= quietBeats }
 
-// doorAddr returns where clients reach a gateway or another server's door, and otherwise "".
-func (r *Replica) doorAddr(l *doorLink) string {
-	for _, m := range r.raft.Load().Members {
-		if m.GetId() == l.server && l.server != r.cfg.ID {
+// addr returns where clients reach a gateway or another server's door, and otherwise "".
+func (d *doors) addr(l *doorLink, members []*pb.Member) string {
+	for _, m := range members {
+		if m.GetId() == l.server && l.server != d.self {
 			return m.GetDoorAddr()
 		}
 	}
@@ -147,7 +148,7 @@ func (d *doors) notify(notices []wire.Notice) {
 func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
-	r.noteRoll()
+	r.doors.noteRoll(r.versions().Current())
 	s := r.raft.Load()
 	leads := s.Leading && r.checkVersion() == nil && !r.inquiry.unproven.Load() // a gateway would keep the term of a log that has gone back
 	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.space.isFull(),

@@ -47,7 +47,7 @@ func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 	found := r.controller.LatestHealth()
 	if found != nil {
 		views, _ := r.viewSets(s) // with none, no server's space is known
-		reports, doors = r.controller.LatestReports(views[:min(len(views), 1)]), r.doorsReach()
+		reports, doors = r.controller.LatestReports(views[:min(len(views), 1)]), r.doors.reach(s.Members, r.beats.Load())
 	}
 	for _, m := range s.Members {
 		place := health.Place{Rank: zone.Rank(p.Zones[m.GetId()], p.Preferred), Space: spaceOf(reports[m.GetId()].NodeReport)}
@@ -62,8 +62,8 @@ func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 			own.Stops, own.Lacks = append(own.Stops, wire.SetID(set)), append(own.Lacks, wire.SetID(set))
 		}
 	}
-	own.Doors, own.OldDoors = r.servedDoors()
-	own.Overloaded = r.hasOverloadedDoor()
+	own.Doors, own.OldDoors = r.doors.served(s.Members, r.beats.Load())
+	own.Overloaded = r.doors.hasOverloaded(r.beats.Load())
 	places[r.cfg.ID] = own
 	return places
 }

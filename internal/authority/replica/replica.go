@@ -131,7 +131,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
-	r.space.recheck = wake.NewBell()
+	r.space.recheck, r.doors.self = wake.NewBell(), cfg.ID
 	if err := r.memory.load(&r.cfg); err != nil {
 		r.fail(err)
 		return nil, err
@@ -178,7 +178,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.tellOfCarrying()
 			r.checkGateways()
 			r.judgeDoors()
-			r.balanceDoors()
+			r.doors.balance(r.raft.Load(), r.beats.Load())
 		})
 	})
 	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.space.free.Load) })

@@ -25,10 +25,10 @@ func rollOf(links iter.Seq[*doorLink]) (sum uint64) {
 	return sum
 }
 
-// noteRoll needs r.doors.mu.
-func (r *Replica) noteRoll() {
-	if r.versions().Current() >= version.V7 {
-		r.doors.roll.Store(rollOf(maps.Values(r.doors.links)))
+// noteRoll needs d.mu.
+func (d *doors) noteRoll(cluster uint8) {
+	if cluster >= version.V7 {
+		d.roll.Store(rollOf(maps.Values(d.links)))
 	}
 }
 

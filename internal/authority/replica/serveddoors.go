@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 const (
@@ -44,12 +45,12 @@ func (s *service) noteArrival(now int64) {
 	}
 }
 
-// servedDoors counts the gateways and the servers' doors, its own too, whose links to this server work.
-func (r *Replica) servedDoors() (all, old int) {
-	r.doors.mu.RLock()
-	defer r.doors.mu.RUnlock()
-	for _, l := range r.doors.links {
-		if r.beats.Load() < l.service.until.Load() && (l.server == r.cfg.ID || r.doorAddr(l) != "") {
+// served counts the gateways and the servers' doors, its own too, whose links to this server work.
+func (d *doors) served(members []*pb.Member, now int64) (all, old int) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
+		if now < l.service.until.Load() && (l.server == d.self || d.addr(l, members) != "") {
 			if all++; l.service.old.Load() {
 				old++
 			}
@@ -58,11 +59,11 @@ func (r *Replica) servedDoors() (all, old int) {
 	return all, old
 }
 
-func (r *Replica) hasOverloadedDoor() bool {
-	r.doors.mu.RLock()
-	defer r.doors.mu.RUnlock()
-	for _, l := range r.doors.links {
-		if r.beats.Load() < l.service.overloadedUntil.Load() {
+func (d *doors) hasOverloaded(now int64) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
+		if now < l.service.overloadedUntil.Load() {
 			return true
 		}
 	}

@@ -18,7 +18,7 @@ func (r *Replica) judgeDoors() {
 	groups, addrs := map[bool][]*health.Meter{}, map[*health.Meter]string{}
 	d.mu.RLock()
 	for _, l := range d.links {
-		delay, addr := time.Duration(l.delay.Swap(0)), r.doorAddr(l)
+		delay, addr := time.Duration(l.delay.Swap(0)), d.addr(l, s.Members)
 		if backlogged || addr == "" || !s.Leading || !l.answers() {
 			l.meter = health.Meter{}
 			continue
