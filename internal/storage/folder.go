@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -78,10 +77,7 @@ func (f *smallFiles) checked(name string) []byte {
 
 // replaceChecked writes a small file, with a CRC-32 at its end.
 func replaceChecked(folder disk.FS, name string, coded []byte) error {
-	return disk.Replace(folder, name, func(w io.Writer) error {
-		_, err := w.Write(binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
-		return err
-	})
+	return disk.WriteFile(folder, name, binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
 }
 
 // subFolder is the tree below one folder of another.

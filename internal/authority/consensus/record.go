@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -69,10 +68,7 @@ func parseRecord(b []byte) (*pb.Membership, error) {
 func writeRecord(folder disk.FS, members *pb.Membership) error {
 	b := wire.AppendMessage([]byte{recordVersion, 0, 0, 0, 0}, members)
 	le.PutUint32(b[1:], crc32.Checksum(b[recordHeader:], castagnoli))
-	return disk.Replace(folder, recordName, func(w io.Writer) error {
-		_, err := w.Write(b)
-		return err
-	})
+	return disk.WriteFile(folder, recordName, b)
 }
 
 // readRecorded first has the log finish a write that only the record has.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -102,10 +101,7 @@ func (p *passSecrets) save() error {
 	lines := append([][]byte{[]byte(passesHead)}, p.kept...)
 	p.mu.Unlock()
 	if text := bytes.Join(lines, []byte("\n")); !bytes.Equal(text, p.saved) {
-		if err := disk.Replace(p.fs, passesFile, func(w io.Writer) error {
-			_, err := w.Write(text)
-			return err
-		}); err != nil {
+		if err := disk.WriteFile(p.fs, passesFile, text); err != nil {
 			return err
 		}
 		p.saved = text

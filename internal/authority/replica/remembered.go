@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"sync/atomic"
 
@@ -60,10 +59,7 @@ func writeRemembered(folder disk.FS, r *pb.Recovery) error {
 	}
 	b := wire.AppendMessage([]byte{rememberedVersion, 0, 0, 0, 0}, r)
 	binary.LittleEndian.PutUint32(b[1:], crc32.ChecksumIEEE(b[rememberedHeader:]))
-	return disk.Replace(folder, rememberedName, func(w io.Writer) error {
-		_, err := w.Write(b)
-		return err
-	})
+	return disk.WriteFile(folder, rememberedName, b)
 }
 
 // load must come before the first entry is applied.

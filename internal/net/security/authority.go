@@ -11,7 +11,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"path/filepath"
 	"slices"
@@ -218,8 +217,5 @@ func WriteFile(path string, data []byte) error {
 	if err := dir.MkdirAll("."); err != nil {
 		return err
 	}
-	return disk.Replace(dir, filepath.Base(path), func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
+	return disk.WriteFile(dir, filepath.Base(path), data)
 }

@@ -168,10 +168,7 @@ func (n *Network) FollowBars(folder disk.FS) {
 		if slices.Equal(list, kept) {
 			return
 		}
-		err = disk.Replace(folder, barsFile, func(w io.Writer) error {
-			_, err := w.Write(list)
-			return err
-		})
+		err = disk.WriteFile(folder, barsFile, list)
 		if err == nil {
 			kept = list
 		}

@@ -111,10 +111,7 @@ func (n *Network) KeepAgreedTime(folder disk.FS) (stop func()) {
 		if latest == nil || bytes.Equal(latest, kept) {
 			return
 		}
-		err := disk.Replace(folder, agreedTimeFile, func(w io.Writer) error {
-			_, err := w.Write(latest)
-			return err
-		})
+		err := disk.WriteFile(folder, agreedTimeFile, latest)
 		if err == nil { // or else it is tried again
 			kept = latest
 		}

@@ -106,10 +106,7 @@ func (p *Places) Save() error {
 	}
 	coded, err := proto.Marshal(known)
 	if err == nil {
-		err = disk.Replace(p.cfg.FS, placesFile, func(w io.Writer) error {
-			_, err := w.Write(withSum(coded))
-			return err
-		})
+		err = disk.WriteFile(p.cfg.FS, placesFile, withSum(coded))
 	}
 	if err == nil {
 		p.saved = known

@@ -65,6 +65,14 @@ func Replace(fs FS, name string, write func(io.Writer) error) error {
 	return fs.SyncDir(path.Dir(name))
 }
 
+// WriteFile is Replace for data that is at hand.
+func WriteFile(fs FS, name string, data []byte) error {
+	return Replace(fs, name, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
 // ReadFile returns a whole file.
 func ReadFile(fs FS, name string) ([]byte, error) {
 	f, err := fs.Open(name)

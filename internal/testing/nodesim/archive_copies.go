@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"path"
 	"slices"
@@ -88,7 +87,7 @@ func (w *world) putArchiveBack(d dice, c *driftproof.Client) {
 		}
 		maps.Copy(present, nightly)
 		for name, data := range present {
-			err = errors.Join(err, disk.Replace(w.archive.Mem, path.Join(to, name), func(f io.Writer) error { _, err := f.Write(data); return err }))
+			err = errors.Join(err, disk.WriteFile(w.archive.Mem, path.Join(to, name), data))
 		}
 	})
 	w.must(err, "putting the archive back")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"path"
 	"regexp"
 	"strconv"
@@ -165,10 +164,7 @@ func putBackLog(now, old *disk.Mem) (err error) {
 	}
 	for _, name := range old.Files() {
 		if data, failed := disk.ReadFile(old, name); ofLog(name) {
-			err = errors.Join(err, failed, disk.Replace(now, name, func(to io.Writer) error {
-				_, err := to.Write(data)
-				return err
-			}))
+			err = errors.Join(err, failed, disk.WriteFile(now, name, data))
 		}
 	}
 	return err
