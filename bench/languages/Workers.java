@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -89,17 +88,36 @@ public final class Workers {
   private static void fleet(List<String> rates) throws InterruptedException {
     var line = new StringBuffer();
     var failure = new CompletableFuture<Void>();
-    Executor threads = job -> new Thread(job).start();
+    var starting = new AtomicLong(rates.size());
+    var turns = new Semaphore(Integer.getInteger("atOnce", rates.size()));
+    var started = new CompletableFuture<Void>();
     for (int i = 0; i < rates.size(); i++) {
-      Lease lease =
-          Client.builder()
-              .datagrams(!Boolean.getBoolean("tcp"))
-              .connect()
-              .acquire(ProcessHandle.current().pid() + "-" + i);
+      String shard = ProcessHandle.current().pid() + "-" + i;
       double rate = Double.parseDouble(rates.get(i));
-      CompletableFuture.runAsync(() -> work(lease, rate, line, failure), threads)
-          .whenComplete((none, why) -> failure.completeExceptionally(why));
+      Runnable worker =
+          () -> {
+            try {
+              turns.acquire();
+              Lease lease =
+                  Client.builder().datagrams(!Boolean.getBoolean("tcp")).connect().acquire(shard);
+              turns.release();
+              lease
+                  .whenDraining()
+                  .thenRun(
+                      () ->
+                          failure.completeExceptionally(
+                              new IllegalStateException(lease + " is lost")));
+              if (starting.decrementAndGet() == 0) {
+                started.complete(null);
+              }
+              work(lease, rate, line, failure);
+            } catch (InterruptedException | RuntimeException why) {
+              failure.completeExceptionally(why);
+            }
+          };
+      new Thread(worker).start();
     }
+    CompletableFuture.anyOf(started, failure).exceptionally(why -> null).join();
     while (!failure.isDone()) {
       String waits = line.toString();
       line.delete(0, waits.length());
@@ -111,7 +129,8 @@ public final class Workers {
   }
 
   private static void work(
-      Lease lease, double rate, StringBuffer line, CompletableFuture<Void> failure) {
+      Lease lease, double rate, StringBuffer line, CompletableFuture<Void> failure)
+      throws InterruptedException {
     long next = System.nanoTime();
     for (long n = 1; ; n++) {
       long seq = n;
@@ -123,19 +142,15 @@ public final class Workers {
       byte[] data = new byte[EVENT_BYTES];
       ThreadLocalRandom.current().nextBytes(data);
       ByteBuffer.wrap(data).putLong(seq);
-      try {
-        lease
-            .appendAsync(Message.of(data))
-            .thenAccept(
-                given -> {
-                  expect(seq, given);
-                  line.append((System.nanoTime() - due) / 1000 + " ");
-                })
-            .whenComplete(
-                (none, why) -> Optional.ofNullable(why).ifPresent(failure::completeExceptionally));
-      } catch (InterruptedException interrupted) {
-        throw new IllegalStateException(interrupted);
-      }
+      lease
+          .appendAsync(Message.of(data))
+          .thenAccept(
+              given -> {
+                expect(seq, given);
+                line.append((System.nanoTime() - due) / 1000 + " ");
+              })
+          .whenComplete(
+              (none, why) -> Optional.ofNullable(why).ifPresent(failure::completeExceptionally));
     }
   }
 

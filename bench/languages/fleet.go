@@ -52,7 +52,7 @@ func (t *trial) runFleet(ctx context.Context) error {
 	var started, ended sync.WaitGroup
 	defer ended.Wait()
 	defer stop()
-	all := rates(*processes * *each)
+	all, began := rates(*processes**each), time.Now()
 	for p := range *processes {
 		args := []string{"fleet"}
 		for i := p; i < len(all); i += *processes {
@@ -70,10 +70,15 @@ func (t *trial) runFleet(ctx context.Context) error {
 			_ = cmd.Wait() // listen has noted that it has ended
 		})
 	}
-	started.Wait()
+	if started.Wait(); *kills > 0 {
+		fmt.Printf("%-10s %d workers have started in %v\n", t.language, len(all), time.Since(began).Round(time.Second/10))
+	}
 	err := t.measure(ctx, &f)
 	if err == nil && *faults {
 		err = t.failDoors(ctx, &f)
+	}
+	if err == nil {
+		err = t.killNodes(ctx, &f)
 	}
 	if err != nil {
 		return err

@@ -6,10 +6,12 @@
 //	. .ci/java.sh && . .ci/python.sh && . .ci/typescript.sh
 //	go run ./bench/languages                          # go go-tcp java java-tcp python typescript
 //	go run ./bench/languages -faults java             # also the longest wait while one gateway after another fails
+//	go run ./bench/languages -kills 10m java          # also whether leases outlast kills of gateways and the leader
 //	go run ./bench/languages -catch-up 500000 go java # how fast a new process reads a stream, and a feed
 //	go run ./bench/languages -flood 200 java          # one worker, in any language but Go, appends as fast as it can
 //
-// go-tcp and java-tcp are those clients where UDP is blocked.
+// go-tcp and java-tcp are those clients where UDP is blocked. A process's Java workers all start together, which takes
+// each some 50 ms of CPU. On few cores, JAVA_TOOL_OPTIONS=-DatOnce=4 has them take turns.
 package main
 
 import (
@@ -35,10 +37,11 @@ var (
 	processes = flag.Int("processes", 12, "processes of workers")
 	each      = flag.Int("each", 20, "workers in a process")
 	rate      = flag.Float64("rate", 12.5, "events a second of the average worker")
-	gateways  = flag.Int("gateways", 1, "gateways, of which -faults uses four at least")
+	gateways  = flag.Int("gateways", 1, "gateways, of which -faults and -kills use four at least")
 	warmUp    = flag.Duration("warm-up", 10*time.Second, "how long the load runs before it is measured")
 	duration  = flag.Duration("for", 10*time.Second, "how long it is measured")
 	faults    = flag.Bool("faults", false, "make one gateway after another fail; the means for that make gateways slower")
+	kills     = flag.Duration("kills", 0, "then kill gateways and the leader in turn for so long")
 	catchUp   = flag.Int("catch-up", 0, "time reading so many events instead")
 	flood     = flag.Int("flood", 0, "time one worker at its highest rate instead, with events of this size")
 	program   = flag.String("program", "", "the driftproof command that runs the nodes, if not this program")
@@ -92,7 +95,7 @@ func run(ctx context.Context, language string) error {
 	}
 	defer os.RemoveAll(dir)
 	config, t := local.Config{Dir: dir, Gateways: *gateways, Secure: true, Program: *program}, trial{language: language}
-	if *faults {
+	if *faults || *kills > 0 {
 		config.Gateways = max(config.Gateways, 4)
 	}
 	if t.cluster, err = local.Open(config); err != nil {

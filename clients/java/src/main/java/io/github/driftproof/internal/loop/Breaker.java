@@ -15,7 +15,6 @@ import java.util.concurrent.locks.LockSupport;
  * exception. Any thread may use it, without the loop's lock. See journal/broken-clients.md.
  */
 public final class Breaker {
-  private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int HEADROOM_BYTES = 1 << 20;
   private static final int HEADROOM_TRIES = 20;
@@ -25,27 +24,11 @@ public final class Breaker {
   private volatile Thread watchdog;
   private volatile Throwable cause;
   private volatile boolean told;
-  private volatile boolean closed;
   private volatile byte[] headroom;
 
-  /**
-   * Starts the thread that runs {@code check} each second. After a trip it tries each of {@code
-   * steps} once, and then ends the waits that they have left.
-   */
-  void start(Runnable check, Runnable... steps) {
-    watchdog =
-        Loop.daemons("driftproof-watchdog")
-            .newThread(
-                () -> {
-                  while (cause == null && !closed) {
-                    LockSupport.parkNanos(LOOK_NANOS);
-                    run(check);
-                  }
-                  if (cause != null) {
-                    windDown(steps);
-                  }
-                });
-    watchdog.start();
+  /** Takes the thread that runs {@link #windDown} after a trip. */
+  void watchedBy(Thread thread) {
+    watchdog = thread;
   }
 
   /** This allocates nothing. */
@@ -97,16 +80,12 @@ public final class Breaker {
     return !told;
   }
 
-  void close() {
-    closed = true;
-    LockSupport.unpark(watchdog);
+  boolean isWoundDown() {
+    return told;
   }
 
-  boolean isClosed() {
-    return closed;
-  }
-
-  private void windDown(Runnable... steps) {
+  /** Tries each of the steps once, and then ends the waits that they have left. */
+  void windDown(Runnable... steps) {
     // The steps tell the outcome of each append, unless they run out of memory too.
     for (int tries = 0; tries < HEADROOM_TRIES && !hasHeadroom(); tries++) {
       LockSupport.parkNanos(RETRY_NANOS);

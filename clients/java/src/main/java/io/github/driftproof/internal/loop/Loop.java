@@ -2,21 +2,22 @@ package io.github.driftproof.internal.loop;
 
 import io.github.driftproof.DriftproofException;
 import io.github.driftproof.internal.core.Errors;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.Channel;
 import io.netty.channel.nio.NioEventLoop;
-import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,32 +40,53 @@ public final class Loop {
 
   private final Breaker breaker = new Breaker();
   private final ClientLock lock = new ClientLock(breaker);
-  private final EventLoopGroup group = new NioEventLoopGroup(1, daemons("driftproof-loop"));
-  private final NioEventLoop thread = (NioEventLoop) group.next();
-  private final ExecutorService helpers =
-      Executors.newCachedThreadPool(daemons("driftproof-helper"));
-  private final ThreadPoolExecutor waker = oneAtATime(daemons("driftproof-waker"));
-  private final ThreadPoolExecutor starter = oneAtATime(daemons("driftproof-starter"));
   private final Callbacks callbacks = new Callbacks(breaker);
   private final Scope root = new Scope(this, breaker::trip);
   private volatile Consumer<DriftproofException> onBreak = failure -> {};
+  private final Runnable check = this::checkThreads;
+  private final Runnable[] windingDown = {
+    () -> LOG.log(Level.ERROR, "the client has failed", breaker.failure()),
+    () -> locked(() -> onBreak.accept(breaker.failure())),
+    this::close,
+    () -> callbacks.awaitAll(1)
+  };
+
+  // Only the loop's thread uses these two.
+  private final Set<Channel> channels = new HashSet<>();
+  private boolean stopped;
+
+  private volatile boolean closed;
+
+  /** The watchdog may see the loop before this is set. */
+  private volatile Crew crew;
 
   public Loop() {
-    breaker.start(
-        this::checkThreads,
-        () -> LOG.log(Level.ERROR, "the client has failed", breaker.failure()),
-        () -> locked(() -> onBreak.accept(breaker.failure())),
-        this::close,
-        () -> callbacks.awaitAll(1));
+    Crew joined = Crew.join(this);
+    breaker.watchedBy(joined.watchdog);
+    crew = joined;
+  }
+
+  /** The watchdog runs this each second, and after a trip. */
+  void watch() {
+    if (crew != null && !closed) {
+      breaker.run(check);
+    }
+    if (breaker.isTripped() && !breaker.isWoundDown()) {
+      breaker.windDown(windingDown);
+    }
+  }
+
+  boolean isOver() {
+    return breaker.isTripped() ? breaker.isWoundDown() : closed;
   }
 
   /** A thread that runs out of memory between two tasks ends, and tells nobody. */
   private void checkThreads() {
-    if (thread.isShuttingDown() && !breaker.isClosed()) {
+    if (thread().isShuttingDown()) {
       throw new IllegalStateException("the thread of its loop has ended");
     }
-    waker.prestartCoreThread();
-    starter.prestartCoreThread();
+    crew.waker.prestartCoreThread();
+    crew.starter.prestartCoreThread();
   }
 
   public Breaker breaker() {
@@ -112,7 +134,7 @@ public final class Loop {
   }
 
   public NioEventLoop thread() {
-    return thread;
+    return crew.thread;
   }
 
   /** Runs an action on the calling thread, under the lock. */
@@ -153,7 +175,7 @@ public final class Loop {
   /** Is like {@link #post}, but without the lock. */
   public void io(Runnable action) {
     try {
-      thread.execute(() -> step(action));
+      thread().execute(() -> step(action));
     } catch (RejectedExecutionException expected) {
       // The client is closed, and so are its connections.
     } catch (Error failure) {
@@ -163,7 +185,7 @@ public final class Loop {
 
   /** Runs an action on the loop after so many seconds, without the lock. */
   public Future<?> schedule(double seconds, Runnable action) {
-    return thread.schedule(() -> step(action), (long) (seconds * 1e9), TimeUnit.NANOSECONDS);
+    return thread().schedule(() -> step(action), (long) (seconds * 1e9), TimeUnit.NANOSECONDS);
   }
 
   /** Runs an action on the loop once a future of Netty's is done, without the lock. */
@@ -184,11 +206,11 @@ public final class Loop {
   }
 
   /**
-   * Runs an action now. Netty would log a task's failure and go on, but a client that has failed
-   * sends nothing more.
+   * Runs an action now, on the loop. Netty would log a task's failure and go on, but a client that
+   * has failed sends nothing more.
    */
   public void step(Runnable action) {
-    if (!breaker.isTripped()) {
+    if (!stopped && !breaker.isTripped()) {
       breaker.run(action);
     }
   }
@@ -196,11 +218,11 @@ public final class Loop {
   /** Runs something that may block, such as a lookup or a write to a file. */
   public void help(Runnable action) {
     try {
-      helpers.execute(action);
-    } catch (RejectedExecutionException closed) {
+      (closed ? DIRECT : crew.helpers).execute(action);
+    } catch (RejectedExecutionException retired) {
       action.run();
     } catch (OutOfMemoryError noThread) {
-      starter.execute(action);
+      crew.starter.execute(action);
     }
   }
 
@@ -209,12 +231,12 @@ public final class Loop {
    * wait.
    */
   public void wake(Runnable action) {
-    waker.execute(() -> breaker.run(action));
+    crew.waker.execute(() -> breaker.run(action));
   }
 
   /** Starts a handler. To start thousands of threads takes long too. */
   public void start(Runnable action) {
-    starter.execute(() -> breaker.run(action));
+    crew.starter.execute(() -> breaker.run(action));
   }
 
   public Callbacks callbacks() {
@@ -269,17 +291,27 @@ public final class Loop {
     return told;
   }
 
-  /** Cancels all work, closes all connections and lets the threads end. */
+  /** Has a channel closed with the client at the latest. Only the loop's thread may call this. */
+  public void own(Channel channel) {
+    channels.add(channel);
+    channel.closeFuture().addListener(done -> channels.remove(channel));
+  }
+
+  /** Cancels all work, closes all connections and lets the threads go. */
   public void close() {
-    breaker.close();
     breaker.run(() -> locked(root::cancel));
     try {
-      thread.execute(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+      thread().execute(this::stop);
     } catch (RejectedExecutionException expected) {
       // Its thread has ended.
     }
-    helpers.shutdown();
-    waker.shutdown();
-    starter.shutdown();
+    closed = true;
+    LockSupport.unpark(crew.watchdog);
+  }
+
+  /** This passes by the channels' handlers, whose goodbyes a dead door would hold up. */
+  private void stop() {
+    stopped = true;
+    List.copyOf(channels).forEach(channel -> channel.unsafe().close(channel.voidPromise()));
   }
 }

@@ -151,6 +151,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             .handler(new IdleStateHandler(QUIET_SECONDS, 0, 0))
             .connect(ips.next(), Access.portOf(addr));
     dials.add(connecting.channel());
+    loop.own(connecting.channel());
     if (ips.hasNext()) {
       loop.schedule(HEAD_START_MS / 1e3, () -> connect(ips, engine));
     }

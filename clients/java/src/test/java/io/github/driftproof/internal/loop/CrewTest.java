@@ -1,0 +1,45 @@
+package io.github.driftproof.internal.loop;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.github.driftproof.DriftproofException;
+import io.netty.channel.Channel;
+import io.netty.channel.local.LocalChannel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class CrewTest {
+  private static int ask(Loop loop) throws InterruptedException {
+    return Waits.result(
+        loop.<Integer>submit(Loop.DIRECT, (scope, done) -> scope.after(0, () -> done.accept(7))));
+  }
+
+  @Test
+  void clientsThatShareThreadsEndAndFailAlone() throws Exception {
+    List<Loop> loops = Stream.generate(Loop::new).limit(10 * Crew.MOST).toList();
+    assertTrue(loops.stream().map(Loop::thread).distinct().count() <= Crew.MOST);
+    Loop kept = loops.get(loops.size() - 1);
+    List<Loop> mates = loops.stream().filter(loop -> loop.thread() == kept.thread()).toList();
+
+    Channel channel = new LocalChannel();
+    kept.thread().register(channel).sync();
+    mates.get(0).io(() -> mates.get(0).own(channel));
+    mates.get(0).close();
+    channel.closeFuture().sync();
+
+    CompletableFuture<Void> call = mates.get(1).submit(Loop.DIRECT, (scope, done) -> {});
+    mates.get(1).breaker().trip(new OutOfMemoryError("as the test has asked"));
+    assertThrows(DriftproofException.class, () -> Waits.result(call));
+
+    loops.stream().filter(loop -> loop != kept).forEach(Loop::close);
+    assertEquals(7, ask(kept));
+    kept.close();
+    kept.thread().terminationFuture().sync();
+  }
+}
