@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class Callbacks implements Executor {
   private static final int MOST_DUE = 1 << 18;
-  private static final long IDLE_MS = 1000;
+  private static final long IDLE_MS = 10_000;
   private static final long LOOK_MS = 100;
   private static final Executor A_SECOND_LATER =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);

@@ -192,10 +192,23 @@ public final class Door {
 
   /**
    * Asks what the door answers by itself, which tells a door that has failed from a service that is
-   * slow.
+   * slow. In an election all of a door's clients ask, so they do it by frames if nothing else
+   * waits.
    */
   public void probe(Scope scope, Consumer<Health> then) {
-    probe(scope, false, then);
+    if (!calls.isEmpty() || !frames.takesRenewal()) {
+      probe(scope, false, then);
+      return;
+    }
+    frames.probe(
+        scope,
+        health -> {
+          if (health == Health.DEAD) {
+            probe(scope, false, then);
+          } else {
+            then.accept(health);
+          }
+        });
   }
 
   /** Does the same on the connections for events. */
