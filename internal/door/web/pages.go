@@ -3,10 +3,8 @@ package web
 import (
 	"cmp"
 	"context"
-	"strings"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -57,7 +55,7 @@ func costOf(resp *pb.Response) int64 {
 
 // page asks for a page of at most about so many bytes, or with 0 of the usual size. Call taken once it is written.
 func (s service) page(ctx context.Context, req *pb.Request, bytes uint32) (resp *pb.Response, taken func(), err error) {
-	if info, ok := connect.CallInfoForHandlerContext(ctx); ok && strings.Contains(info.RequestHeader().Get("Content-Type"), "json") {
+	if wantsJSON(ctx) {
 		bytes = min(cmp.Or(bytes, jsonPageBytes), jsonPageBytes)
 	}
 	for small := s.pages.used.Load() > roomyPageBytes*3/4; ; small = true {

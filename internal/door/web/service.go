@@ -46,7 +46,12 @@ func (s service) ask(ctx context.Context, req *pb.Request, reply *heldReply) (re
 	req.Stamp = stampOf(ctx)
 	coded, err := s.door.CallCoded(ctx, keyOf(ctx), req, reply.keep)
 	if err == nil {
+		var streams []byte
+		if req.GetFeed() != nil && !wantsJSON(ctx) {
+			coded, streams = cutStreams(coded)
+		}
 		resp, err = s.door.Decode(ctx, coded, reply.admitItems)
+		restoreStreams(resp.GetFeed(), streams)
 	}
 	if err != nil {
 		reply.release()

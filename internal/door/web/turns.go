@@ -42,6 +42,7 @@ func pageWeight(m any) (bytes int) {
 	case *pb.ReadResponse:
 		add(page.GetEvents())
 	case *pb.FeedResponse:
+		bytes = len(page.ProtoReflect().GetUnknown()) // see restoreStreams
 		for _, s := range page.GetStreams() {
 			add(s.GetEvents())
 		}
