@@ -27,8 +27,9 @@ An object counted as of this history only if it ended at a known cut, since a hi
 A digest covers its entry's index and times, so a cut at or after the entry that began the present epoch was made in that epoch. Within an epoch the log never goes back, and only sealed runs
 are uploaded. So no other history leads on from that cut, and the object's end becomes a known cut too.
 
-That was not enough. A story that loses the disks right after an upload still stalled, in 1 of 90 runs. Small merges run at once, so a later run had been uploaded while the one before it was
+That was not enough. A story that loses the disks right after an upload still stalled, in 2 of 161 runs. Small merges run at once, so a later run had been uploaded while the one before it was
 being merged, and neither of its ends was known. A run that does not begin where a committed one ends now waits a minute longer. It cannot wait for good, since a merge may need the room that its upload frees.
+The story then passed 602 times of 602.
 
 ## What is left
 

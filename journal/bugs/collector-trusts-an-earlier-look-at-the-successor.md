@@ -20,6 +20,8 @@ After an erasure a pass can read hundreds of objects of 18 GB, so the check coul
 
 The collector goes through the names in order, so the parts go right after their successor has been read. Before each deletion, in each place, a new listing must show the successor.
 
+The short story then had no such failure in 948 runs, of which 763 put the archive back just after a deletion, if one came within 3 s.
+
 An object can still be lost while the request to delete its predecessor is on its way. That is the same as losing it just afterward, and no store lets a deletion depend on another object.
 
 ## Wrong guesses
