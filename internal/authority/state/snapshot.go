@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -44,6 +45,10 @@ type Snapshot struct {
 	extents  []extent
 	spare    []idRange
 
+	// archive is the machine's own list, which may be long. It comes after so many of the messages.
+	archive       []*pb.ArchivedRun
+	beforeArchive int
+
 	shards, nextShard int
 	savedShards       [sets.Max][]*savedChunk // by set, and then by chunk
 
@@ -70,7 +75,8 @@ func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 	s := &Snapshot{m: m, format: min(max(m.version, version.First), snapshotVersion), index: m.index, head: m.appendHead(nil), extents: m.extents,
 		shards: m.shardCount, spare: m.spare,
 		slots: sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
-	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
+	s.messages = appendMessages(appendMessages(nil, m.keys), m.rules)
+	s.archive, s.beforeArchive, s.messages = m.archive, len(s.messages), appendMessages(s.messages, m.stamps.latest)
 	ofSets, large := m.setsMessages(backup)
 	if s.copying = slices.Clone(m.copying); large {
 		s.detached = len(s.messages) + 1
@@ -128,16 +134,18 @@ func (s *Snapshot) Abort() {
 }
 
 func (s *Snapshot) written() bool {
-	return s.head == nil && len(s.messages) == 0 && s.nextShard == s.shards && s.nextSlot == s.slots
+	return s.head == nil && len(s.messages)+len(s.archive) == 0 && s.nextShard == s.shards && s.nextSlot == s.slots
 }
 
 func (s *Snapshot) appendItem(b []byte) []byte {
 	switch {
 	case s.head != nil:
 		b, s.head = append(b, s.head...), nil
+	case s.beforeArchive == 0 && len(s.archive) > 0:
+		b, s.archive = appendBytes(b, wire.AppendMessage(nil, s.archive[0])), s.archive[1:]
 	case len(s.messages) > 0:
 		b, s.messages = appendBytes(b, wire.AppendMessage(nil, s.messages[0])), s.messages[1:]
-		s.detached = max(s.detached-1, 0)
+		s.detached, s.beforeArchive = max(s.detached-1, 0), max(s.beforeArchive-1, 0)
 	case s.nextShard < s.shards:
 		b = s.appendChunk(b)
 	default:

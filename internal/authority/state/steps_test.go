@@ -172,3 +172,35 @@ func BenchmarkLongestStep(b *testing.B) {
 		})
 	}
 }
+
+func TestAnOpenSnapshotKeepsTheArchivedRunsAsTheyWere(t *testing.T) {
+	r := newestRig(t)
+	r.must(&pb.ArchiveChange{Add: []*pb.ArchivedRun{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
+	want, open := snapshotOf(r.m), r.m.BeginSnapshot()
+	r.must(&pb.ArchiveChange{Remove: []string{"a"}, Add: []*pb.ArchivedRun{{Name: "d"}}})
+	if got, _ := open.Next(nil); !bytes.Equal(got, want) || len(reload(t, got).Archived()) != 3 {
+		t.Error("the change has reached the snapshot")
+	}
+}
+
+// BenchmarkLongCatalogue gives the steps that grow with the number of archived runs, for one and five years of them.
+func BenchmarkLongCatalogue(b *testing.B) {
+	for _, runs := range []int{61_000, 305_000} {
+		f := startLatestFleet(b, 1, 1)
+		name := func(i int) string { return fmt.Sprintf("%012d-%075d", i, 0) }
+		for i := range runs {
+			f.m.archive = append(f.m.archive, &pb.ArchivedRun{Name: name(i)})
+		}
+		f.m.nameArchived()
+		b.Run(fmt.Sprint("begin-snapshot/runs=", runs), func(b *testing.B) {
+			for b.Loop() {
+				f.m.BeginSnapshot().Abort()
+			}
+		})
+		b.Run(fmt.Sprint("replace-oldest/runs=", runs), func(b *testing.B) {
+			for b.Loop() {
+				f.must(&pb.ArchiveChange{Remove: []string{name(0)}, Add: []*pb.ArchivedRun{{Name: name(0)}}})
+			}
+		})
+	}
+}
