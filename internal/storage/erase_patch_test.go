@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -161,7 +162,7 @@ func TestAnErasureEndsWhateverBecomesOfAPatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p, made := withOnePatch(t)
+			p, made := withOnePatchIn(t, archive.Folder{FS: newMem(9)})
 			fault(p, made)
 			p.finish()
 			p.checkErased()
@@ -169,8 +170,8 @@ func TestAnErasureEndsWhateverBecomesOfAPatch(t *testing.T) {
 	}
 }
 
-func withOnePatch(t *testing.T) (_ *patchable, name string) {
-	p := newPatchable(t, newMem(1), archive.Folder{FS: newMem(9)}, 1, 100)
+func withOnePatchIn(t *testing.T, store archive.Bucket) (_ *patchable, name string) {
+	p := newPatchable(t, newMem(1), store, 1, 100)
 	p.reachArchive()
 	before := p.objects()
 	must(t, p.tryErase(t.Context()))
@@ -183,7 +184,7 @@ func withOnePatch(t *testing.T) (_ *patchable, name string) {
 
 func TestAnObjectStaysWhileItsPatchIsDamaged(t *testing.T) {
 	t.Parallel()
-	p, made := withOnePatch(t)
+	p, made := withOnePatchIn(t, archive.Folder{FS: newMem(9)})
 	p.damage(made)
 	for range 3 {
 		_, _ = p.tryArchive(p.record, true), p.tryErase(t.Context())
@@ -279,6 +280,24 @@ func TestAStoreDoesWhatItCanOfAPatch(t *testing.T) {
 			p.checkErased()
 		})
 	}
+}
+
+// The store's checksum is of the bytes that it was given, and stays right when those rot.
+func TestAPatchThatWasThereAlreadyIsReadThrough(t *testing.T) {
+	m, hidden := &meteredStore{Bucket: bucket.New(0)}, atomic.Value{}
+	m.refuses = func(r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			hidden.Store("")
+		}
+		return r.Method == http.MethodGet && path.Base(r.URL.Path) == hidden.Load()
+	}
+	p, made := withOnePatchIn(t, m.open(t))
+	m.Objects()["cluster/"+made][0] ^= 1
+	must(t, p.tryArchive(p.record, false))
+	must(t, p.tryArchive(&record{runs: slices.Clone(p.record.runs)}, true))
+	hidden.Store(made)
+	p.finish()
+	p.checkErased()
 }
 
 // BenchmarkErasure times the erasure of a small stream from two objects of a GiB. The bucket is that of BenchmarkArchiving. Run it with -benchtime 1x.

@@ -35,7 +35,8 @@ const (
 const copiesAtOnce = 64
 
 // PutLike is PutRevocable, but a store that can do so copies the parts that an original has, and works out the object's Checksum.
-// Nothing has checked those bytes, so it never writes over an object. Before each copy it reads no bytes of data, which may refuse.
+// Nothing has checked those bytes, so it never writes over an object: a bucket gives fs.ErrExist instead.
+// Before each copy it reads no bytes of data, which may refuse.
 func (a *Archive) PutLike(ctx context.Context, name string, data *io.SectionReader, like Original, beside string, listed func(written string) error) error {
 	ctx = context.WithValue(ctx, keepExisting{}, true)
 	store, ok := a.bucket.(*s3)
@@ -46,7 +47,7 @@ func (a *Archive) PutLike(ctx context.Context, name string, data *io.SectionRead
 		err := a.putTied(ctx, &copying{s3: store, name: name, like: like, does: does, buffers: make(chan struct{}, partsAtOnce)}, name, data, beside, listed)
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			store.does.Store(does)
-			return nil
+			return err
 		} else if does == doesNeither || !mayAskTooMuch(err) {
 			return err
 		}

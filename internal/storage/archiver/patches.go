@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -30,7 +31,8 @@ const (
 type patch struct {
 	old, made run.Info
 	checksum  uint32
-	at        clock.Instant
+	// at is when the store made it, or zero if it was there already. Its checksum then says nothing of how it is now.
+	at clock.Instant
 }
 
 // patches are those whose old runs the ledger still names.
@@ -80,11 +82,13 @@ func (ar *Archiver) PutPatch(ctx context.Context, erasure uint64, old run.Info, 
 		return err
 	}
 	p := patch{old: old, made: made.Info, checksum: made.Checksum}
-	if ar.Find(ctx, p.made) != nil { // or else it is an earlier one, whose checksum says nothing of how it is now
+	if ar.Find(ctx, p.made) != nil {
 		bytes := ar.guardUpload(ctx, made.Over(ar.Object(ctx, old, oneStream)), func(erased uint64) bool { return erased <= erasure })
-		p.at = ar.cfg.Clock.Boot()
+		began := ar.cfg.Clock.Boot()
 		if err := to.PutLike(ctx, ar.ObjectName(p.made), io.NewSectionReader(bytes, 0, made.Bytes), archive.Original{Name: ar.ObjectName(old), Has: made.Unchanged},
-			openName(to.ArchivePlace), to.checkListed(ctx, ar.cfg.Clock, to.checkOpen)); err != nil {
+			openName(to.ArchivePlace), to.checkListed(ctx, ar.cfg.Clock, to.checkOpen)); err == nil {
+			p.at = began
+		} else if !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
