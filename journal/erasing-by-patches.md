@@ -27,7 +27,7 @@ The copies are 5.5 million requests, or $28.
 names stretches of 16 KiB, and has too few bits to tell which of a stretch's blocks a key is for, so all 18 GB would have been unpacked for their subjects. Now only the changed stretches get new keys.
 A part of the upload is also either the old object's or not, at the same offset, so the store's side needs only a name and a test.
 
-**Anything unusual gets the rewrite.** That is a run of up to 64 MiB or of an earlier format, one with gaps, one that loses half of its events or 64 MiB of blocks, a block that grows,
+**Anything unusual gets the rewrite.** That is a run of up to 64 MiB or of an earlier format, one with gaps, one that loses half of its events or 64 MiB of blocks, one that would be mostly padding, a block that grows,
 a count of keys that passes a power of two, a move under way, and any failure. So patches add no state in which an erasure must wait.
 
 **A patch is an upload like any other from its commit on.** The ledger, adoption and the gate are as they were, and one that a leader leaves uncommitted is a stray, for which there were rules.

@@ -1085,6 +1085,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **Something was trusted unchecked**
 
+- [An erasure trusted the checksum of a patch that was in the store already](erasure-trusts-an-old-patchs-checksum.md)
 - [The background check never read the blocks of an archived run](background-check-skips-archived-blocks.md)
 - [The collector trusts an earlier look at the successor](collector-trusts-an-earlier-look-at-the-successor.md)
 - [One trim made an empty bucket pass for the archive](empty-bucket-passes-for-the-archive-after-a-trim.md)

@@ -113,13 +113,14 @@ func (p *Patch) findChanges(ctx context.Context, first func(wire.ShardID) wire.S
 func (p *Patch) listGroups(w *writer, blocks io.ReaderAt, first func(wire.ShardID) wire.Seq, changed map[int64]bool, sum *runningSum) error {
 	c, kept := p.old.Seek(blocks, 0, 0), firsts{of: first}
 	defer c.Close()
+	var blank int64
 	for page := 0; w.err == nil && c.Next(); w.err = cmp.Or(w.err, w.ctx.Err()) {
 		if page != c.nextPage {
 			page = c.nextPage
 			w.endPage()
 			w.spill()
 		}
-		blockSum := c.group.sum
+		blockSum, events := c.group.sum, w.footer.Events
 		if c.group.size > 0 && changed[c.group.offset] {
 			block, err := p.replaceBlock(w, c, &kept)
 			if err != nil {
@@ -135,6 +136,11 @@ func (p *Patch) listGroups(w *writer, blocks io.ReaderAt, first func(wire.ShardI
 		}
 		if c.err != nil {
 			break
+		} else if w.footer.Events == events {
+			blank += int64(c.group.size)
+		}
+		if 2*blank > p.indexOffset { // a sample of its blocks might then miss all its events, and retention with it
+			return noPatch("most of it would be padding")
 		}
 		for _, s := range w.copied {
 			w.addStream(s.Shard)

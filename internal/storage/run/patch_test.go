@@ -136,9 +136,16 @@ func TestAPatchReadsFewBlocksAndDropsTheSubject(t *testing.T) {
 }
 
 func TestARunThatLosesMuchIsNotPatched(t *testing.T) {
-	r := writeOpened(t, windowOf(0, scans(0, 10, 100)))
-	if _, err := r.Patch(t.Context(), r.blocks(), firstsOf(map[wire.ShardID]wire.Seq{1: 90}), scratchIn(t)); !errors.Is(err, ErrNoPatch) {
-		t.Errorf("got %v", err)
+	fewLarge := scans(0, 20, 4)
+	for _, p := range fewLarge[2:6] {
+		p.events[0].Data = append(p.events[0].Data, make([]byte, blockTarget)...)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(p.events[0].Data[20:])
+	}
+	for lost, list := range map[string][]piece{"events": scans(0, 10, 100), "bytes": fewLarge} {
+		r := writeOpened(t, windowOf(0, list))
+		if _, err := r.Patch(t.Context(), r.blocks(), firstsOf(map[wire.ShardID]wire.Seq{1: 90}), scratchIn(t)); !errors.Is(err, ErrNoPatch) {
+			t.Errorf("with most of its %s lost, it gives %v", lost, err)
+		}
 	}
 }
 
