@@ -19,4 +19,4 @@ A round ends with the time of the state that it aimed for. A run that stands in 
 
 ## Test
 
-`TestRetentionWaitsForReadersThroughFaults` in `internal/testing/nodesim` failed in 5 of 18 runs without the fix. The case of the stand-in was found by reading, and has no test.
+`TestRetentionWaitsForReadersThroughFaults` in `internal/testing/nodesim` failed in 5 of 18 runs without the fix. The case of the stand-in was found by reading, and `TestAFeedTakesNoTimeFromTheMakingOfAStandIn` in `internal/storage` fails without its fix.
