@@ -14,7 +14,7 @@ Each call built its answer at once. Only pages of events waited for a turn and f
 
 ## Fix
 
-Every answer that may be large is now made and sent as a page is, by `withRoom`. That covers changes, lists and the status page's activity. Up to 32 changes
+Every answer that may be large is now made and sent as a page is, by `withRoom`. That covers changes, lists and the status page's activity. Up to 32 changes (now 64)
 are still told at once, so that a handover does not wait behind readers.
 
 A door now treats `Changes` as a read, so that each connection has its own turns, and a call whose caller has gone is dropped. A door that is full of reads keeps some places for it.

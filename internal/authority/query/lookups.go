@@ -10,8 +10,9 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// fewChanges take no more memory than a query does, and so are told without a turn.
-const fewChanges = 32
+// fewChanges take about as much memory as a query does, and so are told without a turn. While a large pool is dealt, each turn would
+// wait for apply to let go of the state, and only a few workers could fetch their grants between two steps.
+const fewChanges = 64
 
 // Changes waits for a session's next change. The server must have seen the session open. It returns a small answer, and sends a large one itself.
 func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
