@@ -9,7 +9,7 @@ Since 0.6.0 a commit waited for a sync of the log, and then for one of [the reco
 A record that only names a write cannot be synced beside it. If it is one write ahead after a reboot, either the power failed in that write, or the write was confirmed and the disk went back, and both leave the same bytes.
 So the record takes the entries themselves, in two slots that take turns. A start adds them to a log that ends just before them, which is right in both cases. An older log has lost writes, as before.
 
-Votes, truncations, changes of members, the first write of a run and writes of over 1 MiB keep the two syncs. So does a cluster at version 6, since 0.6.0 reads only the copy of the witness.
+Votes, truncations, changes of members, the first write of a run and writes of over 128 KiB keep the two syncs. So does a cluster at version 6, since 0.6.0 reads only the copy of the witness.
 
 | Option | Why not |
 | --- | --- |

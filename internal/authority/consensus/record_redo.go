@@ -25,7 +25,7 @@ import (
 // A slot counts only if it is of the copy's run, and not older than the copy.
 const (
 	redoVersion      = 1
-	redoAt, redoSlot = 4 << 10, 1 << 20
+	redoAt, redoSlot = 4 << 10, 128 << 10 // writing more twice costs a busy disk more than a second sync does
 	codedWitness     = epochLineAt + epochLineSize
 	redoHeader       = 9 + codedWitness
 	redoOverhead     = 20 // of the commit or an entry, at most
