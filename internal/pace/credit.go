@@ -19,6 +19,9 @@ const (
 	far, farGain = 40 * time.Millisecond, 5
 	// A sender that has earned so much has no pause, since its packets are large already.
 	hot = 256 << 10
+	// A crowd with one batch each keeps a queue however little credit it has, and a large sender that gave way to that would get nothing.
+	// So large senders give way only while they have more than one part in largeShare of it. See journal/hot-shard-in-a-surge.md.
+	largeSender, largeShare = hot / 8, 3
 	// longestRefusal is the pause for a set that has stopped, or has no disk space.
 	longestRefusal = 500 * time.Millisecond
 )
@@ -36,6 +39,12 @@ type Use struct {
 	earned  int32
 	refused bool
 }
+
+// IsLarge reports whether the sender has earned, or has unanswered, far more than one of a crowd does.
+func (u *Use) IsLarge(unanswered int) bool { return max(int(u.earned), unanswered) >= largeSender }
+
+// Holds takes the cost of the door's unanswered appends, and the part of that which is from large senders.
+func (g *Governor) Holds(all, ofLarge int) { g.crowdsQueue = ofLarge < all/largeShare }
 
 // FirstCredit returns what each of a door's clients may have unanswered before its first answer.
 func FirstCredit(clients int) int {
@@ -62,6 +71,9 @@ func (g *Governor) Grant(u *Use, cost int, trip wire.Trip, held time.Duration, n
 	first = max(first-int(time.Duration(first)*took/slowAnswer), leastFirst)
 	// The queue settles where it is as long as the time that this leaves for it, which is at what the sender bears.
 	reach, gain := min(horizon, way+g.behind.quickest+pause+bears*bears/max(g.behind.queued(), 1)), 1.0
+	if g.crowdsQueue && u.IsLarge(0) {
+		reach += held
+	}
 	if way+g.behind.quickest >= far && queued < far && g.ahead.queued < shortQueue {
 		gain = min(max(float64(horizon)/float64(way+g.behind.quickest)-1, 1), farGain) // one flight must not outgrow the horizon
 	}

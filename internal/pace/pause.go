@@ -28,6 +28,8 @@ type Governor struct {
 	ahead   ahead
 	behind  behind
 	phase   uint16
+	// crowdsQueue says that large senders have only a small part of the queue behind the door.
+	crowdsQueue bool
 }
 
 // Offered takes the trip that a sender's appends report.

@@ -130,6 +130,7 @@ func (c *core) answered(b *bundle, clients int, now clock.Instant) {
 
 // settle gives the answers to some appends their terms.
 func (c *core) settle(r *replies, now clock.Instant) {
+	c.governor.Holds(c.cost, c.large)
 	c.refund(r)
 	for _, o := range r.byOutlet {
 		for i := range o.spans {
@@ -139,7 +140,7 @@ func (c *core) settle(r *replies, now clock.Instant) {
 			} else {
 				s.terms = c.governor.Grant(&s.share.use, s.cost, s.trip, now.Sub(s.since), now)
 			}
-			s.terms.Credit = min(s.terms.Credit, c.credit())
+			s.terms.Credit = min(s.terms.Credit, c.credit(s.share))
 		}
 	}
 }

@@ -7,13 +7,13 @@ import (
 
 // Package pace decides each sender's credit. This file bounds the sum of them all, and turns back those who do not keep to theirs.
 
-// Budget is what a queue shares out, in wire.Cost. It must cover what a crowd has unanswered when answers take a second,
-// or a hot shard among them gets nothing. A queue never holds much more than four times this.
+// Budget is what a queue shares out, in wire.Cost. A queue never holds much more than four times this.
 const Budget = wire.MaxCredit
 
 // budget counts what a queue has taken and not answered.
 type budget struct {
 	cost    int
+	large   int // the part of that which is from large senders
 	senders int // that have any
 	tiny    int // see tinyEvents
 }
@@ -24,11 +24,19 @@ type share struct {
 	// screening is the number of the screening that has its latest appends, or 0.
 	screening  uint32
 	turnedBack bool
+	large      bool // its cost counts in budget.large
 	use        pace.Use
 }
 
 // credit is the most that a sender gets. It is what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
-func (b *budget) credit() int { return max(Budget-b.cost, Budget/max(b.senders, 1)) }
+// Large senders count only each other, since a crowd with one batch each can fill the budget.
+func (b *budget) credit(s *share) int {
+	taken := b.cost
+	if s.use.IsLarge(int(s.cost)) {
+		taken = b.large
+	}
+	return max(Budget-taken, Budget/max(b.senders, 1))
+}
 
 // admits refuses a sender that is past a limit, such as its key's, or that has twice its credit, so that a flood is turned back and its neighbours are not. The door
 // refuses rather than stop reading, because renewals come in the same way.
@@ -36,15 +44,25 @@ func (b *budget) credit() int { return max(Budget-b.cost, Budget/max(b.senders, 
 // A sender that was turned back stays so until all that the door took from it is answered. What it sent behind the
 // refused append would otherwise be written to the log, only to be found out of order.
 func (b *budget) admits(s *share, pastLimit bool) bool {
-	s.turnedBack = pastLimit || s.turnedBack && s.cost > 0 || b.cost >= 4*Budget || b.cost >= Budget && int(s.cost) > 2*b.credit()
+	s.turnedBack = pastLimit || s.turnedBack && s.cost > 0 || b.cost >= 4*Budget || b.cost >= Budget && int(s.cost) > 2*b.credit(s)
 	return !s.turnedBack
 }
 
+// charge takes back a cost that is negative.
 func (b *budget) charge(s *share, cost int) {
-	if s.cost == 0 {
-		b.senders++
+	b.count(s, -1)
+	s.cost += int32(cost)
+	s.large = s.cost > 0 && s.use.IsLarge(int(s.cost))
+	b.count(s, +1)
+}
+
+func (b *budget) count(s *share, n int) {
+	if s.cost > 0 {
+		b.senders += n
 	}
-	s.cost, b.cost = s.cost+int32(cost), b.cost+cost
+	if b.cost += n * int(s.cost); s.large {
+		b.large += n * int(s.cost)
+	}
 }
 
 // refund follows the answer to some appends.
@@ -52,10 +70,7 @@ func (b *budget) refund(r *replies) {
 	b.tiny -= r.tiny
 	for _, o := range r.byOutlet {
 		for i := range o.spans {
-			s := &o.spans[i]
-			if s.share.cost, b.cost = s.share.cost-int32(s.cost), b.cost-s.cost; s.share.cost == 0 {
-				b.senders--
-			}
+			b.charge(o.spans[i].share, -o.spans[i].cost)
 		}
 	}
 }
