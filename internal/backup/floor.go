@@ -82,8 +82,8 @@ func (b *Backup) Renew(ctx context.Context, c clock.Clock, last Record, above wi
 	if err := b.State.Restore().Begin(floor); err != nil {
 		return 0, fmt.Errorf("%w: check --above, the file %s and this machine's clock", err, NoteFile)
 	}
-	if b.State.RestoreErasure(b.RestoredErasure); b.Erasure > inheritedErasure {
-		b.State.RestoreErasure(b.Erasure)
+	if b.State.Restore().NoteErasure(b.RestoredErasure); b.Erasure > inheritedErasure {
+		b.State.Restore().NoteErasure(b.Erasure)
 	}
 	return floor, nil
 }

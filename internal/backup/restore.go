@@ -184,7 +184,7 @@ func (b *Backup) Unpack(folder disk.FS, node uint64) error {
 	}
 	var held []wire.SetID
 	for set := range wire.SetID(b.State.SetCount()) {
-		if b.State.RestoredHolds(node, set) {
+		if b.State.Restore().Holds(node, set) {
 			held = append(held, set)
 		}
 	}

@@ -155,7 +155,7 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 		return err
 	}
 	if b.State.AwaitLeases(0, c.LongestLease); c.LongestLease == nil {
-		b.State.AwaitAnyLease()
+		b.State.Restore().AwaitAnyLease()
 	}
 	if b.State.OpensIn() > 0 {
 		a.out.printf("The new cluster opens no session in its first %v, until every lease of the old one has run out. `driftproof reopen` shortens that.\n", b.State.OpensIn().Round(time.Second))

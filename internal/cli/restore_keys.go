@@ -62,7 +62,7 @@ func (c restoreCmd) replaceAdminKey(a *app, cluster string, b *backup.Backup) er
 		return nil
 	}
 	secret, hash := security.NewKey(cluster)
-	if err := b.State.RestoreKey(security.FirstKey(hash)); err != nil {
+	if err := b.State.Restore().AddKey(security.FirstKey(hash)); err != nil {
 		return err
 	}
 	file := filepath.Join(c.Dir, adminKeyFile)

@@ -37,7 +37,7 @@ func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 		return state.New(c.Genesis), state.Origin, nil
 	}
 	for _, k := range c.Genesis.GetKeys() {
-		if err := b.State.RestoreKey(k); err != nil {
+		if err := b.State.Restore().AddKey(k); err != nil {
 			return nil, 0, err
 		}
 	}

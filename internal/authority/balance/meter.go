@@ -61,7 +61,7 @@ func (mt Meter) With(view View, picks []Pick) Meter {
 		}
 		view(func(m *state.Machine) {
 			for _, pick := range some {
-				pool, block := m.BlockOf(pick.Shard)
+				pool, block := m.Survey().BlockOf(pick.Shard)
 				if s := span[pool]; s != nil {
 					s.blocks = append(s.blocks, blockLoad{block, pick.Load})
 					s.picks++

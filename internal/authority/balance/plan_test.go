@@ -328,7 +328,7 @@ func BenchmarkSpan(b *testing.B) {
 	for _, d := range []time.Duration{30 * time.Second, 10 * time.Minute} {
 		clear(r.moves)
 		r.run(d)
-		b.Logf("%d shards moved in %v, and %d are heavy", len(r.moves), d, len(r.m.HeavyBlocks("p")))
+		b.Logf("%d shards moved in %v, and %d are heavy", len(r.moves), d, len(r.m.Survey().HeavyBlocks("p")))
 	}
 	var holds []time.Duration
 	picks, view := r.draw(), func(f func(*state.Machine)) {

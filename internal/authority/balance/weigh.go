@@ -91,7 +91,7 @@ func (f *fleet) weigh() {
 
 // surveyBlocks adds some of a pool's blocks, and all that have a weight.
 func (f *fleet) surveyBlocks(p *pool, numbers []uint32, measure func(uint32) estimate) {
-	f.view(func(m *state.Machine) { numbers = append(numbers, m.HeavyBlocks(p.Name)...) })
+	f.view(func(m *state.Machine) { numbers = append(numbers, m.Survey().HeavyBlocks(p.Name)...) })
 	slices.Sort(numbers)
 	for some := range slices.Chunk(slices.Compact(numbers), atOnce) {
 		blocks := make([]block, len(some))

@@ -51,10 +51,10 @@ func (m *Machine) appendSoughtInboxes(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readSoughtInboxes(d *decoder) {
-	for _, p := range m.pools {
+func (ld *loader) readSoughtInboxes() {
+	for _, p := range ld.pools {
 		if p.inner != nil {
-			p.soughtInbox = d.any()
+			p.soughtInbox = ld.from.any()
 		}
 	}
 }

@@ -137,9 +137,9 @@ func (p *pool) partitionedInfo() *pb.PoolInfo {
 }
 
 // checkBlocks follows the loading of a snapshot's pools.
-func (ps *poolTable) checkBlocks(d *decoder) {
-	for _, p := range ps.pools {
-		d.require(p.inner == nil && p.block <= maxBlock || p.inner != nil && p.outer == nil && p.inner.block == 1 &&
+func (ld *loader) checkBlocks() {
+	for _, p := range ld.pools {
+		ld.from.require(p.inner == nil && p.block <= maxBlock || p.inner != nil && p.outer == nil && p.inner.block == 1 &&
 			uint64(p.inner.size)*uint64(p.block) == uint64(p.size), "a pool's blocks are not valid")
 	}
 }

@@ -149,11 +149,12 @@ func readChain(d *decoder) epoch.Chain {
 	return h.Epochs
 }
 
-func (m *Machine) readEpochs(d *decoder) {
-	m.epochs, m.longestLease, m.closedAt, m.opensAt = readChain(d), time.Duration(d.upTo(uint64(wire.MaxLease))), d.duration(), d.duration()
+func (ld *loader) readEpochs() {
+	d := ld.from
+	ld.epochs, ld.longestLease, ld.closedAt, ld.opensAt = readChain(d), time.Duration(d.upTo(uint64(wire.MaxLease))), d.duration(), d.duration()
 	if d.bool() {
-		m.halt = new(pb.Halt)
-		d.require(wire.ParseMessage(d.bytes(math.MaxInt32), m.halt) == nil, "the halt is malformed")
+		ld.halt = new(pb.Halt)
+		d.require(wire.ParseMessage(d.bytes(math.MaxInt32), ld.halt) == nil, "the halt is malformed")
 	}
 }
 

@@ -144,8 +144,9 @@ func (ps *poolTable) appendResizes(b []byte) []byte {
 	return b
 }
 
-func (ps *poolTable) readResizes(d *decoder) {
-	for _, p := range ps.pools {
+func (ld *loader) readResizes() {
+	d := ld.from
+	for _, p := range ld.pools {
 		if p.group != nil {
 			p.group.firstShares = uint32(d.upTo(maxShares))
 			for range d.upTo(maxShares) {
@@ -168,10 +169,10 @@ func (ps *poolTable) appendResizePauses(b []byte) []byte {
 	return b
 }
 
-func (ps *poolTable) readResizePauses(d *decoder) {
-	for _, p := range ps.pools {
+func (ld *loader) readResizePauses() {
+	for _, p := range ld.pools {
 		if p.group != nil && !p.active() {
-			p.group.resumeAt = d.duration()
+			p.group.resumeAt = ld.from.duration()
 		}
 	}
 }

@@ -215,8 +215,9 @@ func (ps *poolTable) appendInboxes(b []byte) []byte {
 	return b
 }
 
-func (ps *poolTable) readInboxes(d *decoder) {
-	for _, p := range ps.pools {
+func (ld *loader) readInboxes() {
+	d := ld.from
+	for _, p := range ld.pools {
 		if d.bool() && d.require(p.size == p.block && p.inner == nil && p.outer == nil && p.group == nil, "an inbox is not valid") {
 			p.makeInbox()
 			p.inbox.read(d)

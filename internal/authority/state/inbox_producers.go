@@ -179,8 +179,9 @@ func (ps *poolTable) appendRunningSums(b []byte) []byte {
 	return b
 }
 
-func (ps *poolTable) readRunningSums(d *decoder) {
-	for in, p := range ps.allProducers {
+func (ld *loader) readRunningSums() {
+	d := ld.from
+	for in, p := range ld.allProducers {
 		p.sum, p.doubted = d.any(), d.upTo(p.next)
 		if opening := d.bytes(inbox.MaxOpeningBytes); len(opening) > 0 {
 			in.openings[p.id] = inbox.Opening(opening)
@@ -195,8 +196,9 @@ func (ps *poolTable) appendLastPublishes(b []byte) []byte {
 	return b
 }
 
-func (ps *poolTable) readLastPublishes(d *decoder) {
-	for _, p := range ps.allProducers {
+func (ld *loader) readLastPublishes() {
+	d := ld.from
+	for _, p := range ld.allProducers {
 		p.last = lastPublish{d.upTo(p.next), d.any(), d.uint32()}
 	}
 }

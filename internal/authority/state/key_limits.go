@@ -108,9 +108,10 @@ func (kr *keyring) appendStreamCounts(b []byte) []byte {
 	return b
 }
 
-func (kr *keyring) readStreamCounts(d *decoder) {
+func (ld *loader) readStreamCounts() {
+	d := ld.from
 	for range d.upTo(maxKeys) {
 		id := d.count()
-		kr.streamsOf[id] = d.count()
+		ld.streamsOf[id] = d.count()
 	}
 }

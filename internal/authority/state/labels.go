@@ -91,12 +91,13 @@ func (lb *labelBook) appendLabels(b []byte) []byte {
 	return varint.Append(b, lb.surveyedAt)
 }
 
-func (m *Machine) readLabels(d *decoder) {
+func (ld *loader) readLabels() {
+	d := ld.from
 	milli := func() int64 { return int64(d.upTo(math.MaxInt64)) }
-	for _, all := range []*Stretches{&m.stretches, &m.surveyed} {
+	for _, all := range []*Stretches{&ld.stretches, &ld.surveyed} {
 		for range d.upTo(maxStretches) {
-			*all = append(*all, Stretch{After: d.upTo(m.index), Through: d.upTo(m.index), Known: true, Lowest: milli(), Highest: milli(), Disorder: milli()})
+			*all = append(*all, Stretch{After: d.upTo(ld.index), Through: d.upTo(ld.index), Known: true, Lowest: milli(), Highest: milli(), Disorder: milli()})
 		}
 	}
-	m.surveyedAt = d.upTo(m.index)
+	ld.surveyedAt = d.upTo(ld.index)
 }

@@ -149,11 +149,12 @@ func (n *logNotes) appendNotes(b []byte) []byte {
 	return n.appendLabels(b)
 }
 
-func (m *Machine) readNotes(d *decoder) {
-	m.notedFrom, m.lastGap, m.lastVouch = d.upTo(m.index), d.upTo(m.index), d.upTo(m.index)
-	m.recoveryFloor, m.term, m.labelDue = d.token(), d.upTo(math.MaxUint64), d.bool()
+func (ld *loader) readNotes() {
+	d := ld.from
+	ld.notedFrom, ld.lastGap, ld.lastVouch = d.upTo(ld.index), d.upTo(ld.index), d.upTo(ld.index)
+	ld.recoveryFloor, ld.term, ld.labelDue = d.token(), d.upTo(math.MaxUint64), d.bool()
 	for range d.upTo(maxMarks) {
-		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
+		ld.lineage.marks = append(ld.lineage.marks, logMark{d.upTo(ld.index), uint32(d.upTo(math.MaxUint32))})
 	}
-	m.readLabels(d)
+	ld.readLabels()
 }

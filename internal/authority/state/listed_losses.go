@@ -33,8 +33,8 @@ func (ll *lossLists) appendListedLosses(b []byte) []byte {
 	return varint.Append(varint.Append(b, uint64(len(ll.listedLosses))), ll.listedLosses...)
 }
 
-func (ll *lossLists) readListedLosses(d *decoder) {
-	for range d.upTo(maxListedLosses) {
-		ll.listedLosses = append(ll.listedLosses, d.any())
+func (ld *loader) readListedLosses() {
+	for range ld.from.upTo(maxListedLosses) {
+		ld.listedLosses = append(ld.listedLosses, ld.from.any())
 	}
 }

@@ -25,8 +25,8 @@ func (ts *setTable) appendPlaces(b []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(coded))), coded...)
 }
 
-func (ts *setTable) readPlaces(d *decoder) {
+func (ld *loader) readPlaces() {
 	read := new(pb.ArchivePlaces)
-	d.require(proto.Unmarshal(d.bytes(large), read) == nil, "the archive's places cannot be parsed")
-	ts.places = sets.MergePlaces(nil, read.GetPlaces()...)
+	ld.from.require(proto.Unmarshal(ld.from.bytes(large), read) == nil, "the archive's places cannot be parsed")
+	ld.places = sets.MergePlaces(nil, read.GetPlaces()...)
 }

@@ -240,18 +240,19 @@ func (m *Machine) appendDeletions(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readDeletions(d *decoder) {
+func (ld *loader) readDeletions() {
+	d := ld.from
 	readRange := func() idRange { return idRange{wire.ShardID(d.upTo(MaxShards)), uint32(d.upTo(MaxShards))} }
-	m.deletedToken = d.token()
+	ld.deletedToken = d.token()
 	for n := d.upTo(maxExtents); n > 0 && d.ok(); n-- {
 		r := readRange()
-		apart := len(m.spare) == 0 || m.spare[len(m.spare)-1].end() < r.first
-		next, _ := slices.BinarySearchFunc(m.extents, r.first, func(e extent, id wire.ShardID) int { return cmp.Compare(e.id, id) })
-		inUse := m.extentOf(r.first) != nil || next < len(m.extents) && m.extents[next].id < r.end()
-		d.require(r.count > 0 && apart && !inUse && int(r.end()) < m.shardCount, "the spare ids are not valid")
-		m.spare, m.spareCount = append(m.spare, r), m.spareCount+int(r.count)
+		apart := len(ld.spare) == 0 || ld.spare[len(ld.spare)-1].end() < r.first
+		next, _ := slices.BinarySearchFunc(ld.extents, r.first, func(e extent, id wire.ShardID) int { return cmp.Compare(e.id, id) })
+		inUse := ld.extentOf(r.first) != nil || next < len(ld.extents) && ld.extents[next].id < r.end()
+		d.require(r.count > 0 && apart && !inUse && int(r.end()) < ld.shardCount, "the spare ids are not valid")
+		ld.spare, ld.spareCount = append(ld.spare, r), ld.spareCount+int(r.count)
 	}
-	for _, p := range m.pools {
+	for _, p := range ld.pools {
 		if p.firstSlot = uint32(d.upTo(maxPools)); d.bool() && d.require(p.group != nil, "a pool is not valid") {
 			p.group.widest = new(readRange())
 		}

@@ -74,7 +74,7 @@ func (ld *loader) readHead() counts {
 	}
 	ld.nextPool = int(d.below(max(len(ld.pools), 1)))
 	ld.readExtents()
-	ld.checkBlocks(d)
+	ld.checkBlocks()
 	if d.version >= 2 {
 		ld.rulesVersion, ld.stamps.issued, ld.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
 		ld.upgraded = d.upTo(ld.index)
@@ -84,7 +84,7 @@ func (ld *loader) readHead() counts {
 	} else {
 		ld.version = wire.FirstEntryVersion + uint8(one(ld.upgraded != 0))
 	}
-	ld.readSections(d)
+	ld.readSections()
 	return n
 }
 

@@ -22,7 +22,7 @@ func TestASecondRecoveryKeepsTheWaitThatReopenLengthened(t *testing.T) {
 func TestTheWaitForAnUnknownLeaseLastsUntilReopenEndsIt(t *testing.T) {
 	r := newRigWithEpoch(t)
 	r.restore(1000)
-	r.m.AwaitAnyLease()
+	r.m.Restore().AwaitAnyLease()
 	if r.recover(nil); r.m.OpensIn() < time.Hour {
 		t.Errorf("a recovery has cut a restore's wait to %v", r.m.OpensIn())
 	}

@@ -76,10 +76,11 @@ func (m *Machine) appendRefiling(b []byte) []byte {
 	return varint.Append(b, uint64(r.next), uint64(slices.Index(m.pools, r.pool)+1), uint64(r.maxPerWorker), r.key)
 }
 
-func (m *Machine) readRefiling(d *decoder) {
-	m.refiling.next = sessionID(d.upTo(maxSessions + 1))
-	if number := d.upTo(uint64(len(m.pools))); number > 0 {
-		m.refiling.pool = m.pools[number-1]
+func (ld *loader) readRefiling() {
+	d := ld.from
+	ld.refiling.next = sessionID(d.upTo(maxSessions + 1))
+	if number := d.upTo(uint64(len(ld.pools))); number > 0 {
+		ld.refiling.pool = ld.pools[number-1]
 	}
-	m.refiling.maxPerWorker, m.refiling.key = d.uint32(), d.any()
+	ld.refiling.maxPerWorker, ld.refiling.key = d.uint32(), d.any()
 }

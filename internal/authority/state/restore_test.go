@@ -13,11 +13,11 @@ func TestARestoreFindsRoomForAnAdminKeyAtTheLimit(t *testing.T) {
 		m.addKey(&pb.Key{Name: "old", Role: pb.Role_ROLE_ADMIN, Hash: fmt.Append(nil, i)})
 	}
 	fresh := &pb.Key{Name: "new", Role: pb.Role_ROLE_ADMIN, Hash: []byte("new")}
-	if m.RestoreKey(fresh) == nil {
+	if m.Restore().AddKey(fresh) == nil {
 		t.Error("a valid key gave way")
 	}
 	m.RevokeKeysExcept(nil)
-	if err := m.RestoreKey(fresh); err != nil {
+	if err := m.Restore().AddKey(fresh); err != nil {
 		t.Fatal(err)
 	}
 	if keys := m.ValidKeys(); len(keys) != 1 || keys[0].GetName() != "new" || keys[0].GetId() != maxKeys+1 {

@@ -37,4 +37,4 @@ func (re Restore) restoreEpochs(floor wire.Token) {
 
 func (b *epochBook) appendRestoredEpochs(to []byte) []byte { return appendChain(to, b.restoredEpochs) }
 
-func (b *epochBook) readRestoredEpochs(d *decoder) { b.restoredEpochs = readChain(d) }
+func (ld *loader) readRestoredEpochs() { ld.restoredEpochs = readChain(ld.from) }

@@ -7,25 +7,25 @@ import "github.com/driftproof/driftproof/internal/version"
 var sections = []struct {
 	since uint8
 	write func(*Machine, []byte) []byte
-	read  func(*Machine, *decoder)
+	read  func(*loader)
 }{
-	{version.V4, (*Machine).appendNotes, (*Machine).readNotes},
-	{version.V5, (*Machine).appendEpochs, (*Machine).readEpochs},
-	{version.V5, (*Machine).appendDeletions, (*Machine).readDeletions},
-	{version.V5, (*Machine).appendPlaces, (*Machine).readPlaces},
-	{version.V5, (*Machine).appendPlacement, (*Machine).readPlacement},
-	{version.V5, (*Machine).appendInboxes, (*Machine).readInboxes},
-	{version.V5, (*Machine).appendWeights, (*Machine).readWeights},
-	{version.V5, (*Machine).appendResizes, (*Machine).readResizes},
-	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},
-	{version.V6, (*Machine).appendRunningSums, (*Machine).readRunningSums},
-	{version.V6, (*Machine).appendRestoredEpochs, (*Machine).readRestoredEpochs},
-	{version.V6, (*Machine).appendResizePauses, (*Machine).readResizePauses},
-	{version.V6, (*Machine).appendListedLosses, (*Machine).readListedLosses},
-	{version.V7, (*Machine).appendGroupMoves, (*Machine).readGroupMoves},
-	{version.V7, (*Machine).appendLastPublishes, (*Machine).readLastPublishes},
-	{version.V7, (*Machine).appendRefiling, (*Machine).readRefiling},
-	{version.V7, (*Machine).appendSoughtInboxes, (*Machine).readSoughtInboxes},
+	{version.V4, (*Machine).appendNotes, (*loader).readNotes},
+	{version.V5, (*Machine).appendEpochs, (*loader).readEpochs},
+	{version.V5, (*Machine).appendDeletions, (*loader).readDeletions},
+	{version.V5, (*Machine).appendPlaces, (*loader).readPlaces},
+	{version.V5, (*Machine).appendPlacement, (*loader).readPlacement},
+	{version.V5, (*Machine).appendInboxes, (*loader).readInboxes},
+	{version.V5, (*Machine).appendWeights, (*loader).readWeights},
+	{version.V5, (*Machine).appendResizes, (*loader).readResizes},
+	{version.V5, (*Machine).appendStreamCounts, (*loader).readStreamCounts},
+	{version.V6, (*Machine).appendRunningSums, (*loader).readRunningSums},
+	{version.V6, (*Machine).appendRestoredEpochs, (*loader).readRestoredEpochs},
+	{version.V6, (*Machine).appendResizePauses, (*loader).readResizePauses},
+	{version.V6, (*Machine).appendListedLosses, (*loader).readListedLosses},
+	{version.V7, (*Machine).appendGroupMoves, (*loader).readGroupMoves},
+	{version.V7, (*Machine).appendLastPublishes, (*loader).readLastPublishes},
+	{version.V7, (*Machine).appendRefiling, (*loader).readRefiling},
+	{version.V7, (*Machine).appendSoughtInboxes, (*loader).readSoughtInboxes},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {
@@ -37,10 +37,10 @@ func (m *Machine) appendSections(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readSections(d *decoder) {
+func (ld *loader) readSections() {
 	for _, s := range sections {
-		if d.version >= s.since {
-			s.read(m, d)
+		if ld.from.version >= s.since {
+			s.read(ld)
 		}
 	}
 }

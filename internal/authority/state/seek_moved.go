@@ -35,10 +35,10 @@ func (ps *poolTable) appendGroupMoves(b []byte) []byte {
 	return b
 }
 
-func (ps *poolTable) readGroupMoves(d *decoder) {
-	for _, p := range ps.pools {
+func (ld *loader) readGroupMoves() {
+	for _, p := range ld.pools {
 		if p.group != nil {
-			p.group.moved = d.bool()
+			p.group.moved = ld.from.bool()
 		}
 	}
 }

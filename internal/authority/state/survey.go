@@ -50,8 +50,8 @@ func (sv Survey) Pools() (pools []PoolSurvey) {
 }
 
 // BlockOf returns the pool and the block whose holder appends to a stream. The name is empty if it is in no pool.
-func (ps *poolTable) BlockOf(id wire.ShardID) (pool string, block uint32) {
-	if p, index := ps.poolOf(id); p != nil {
+func (sv Survey) BlockOf(id wire.ShardID) (pool string, block uint32) {
+	if p, index := sv.m.poolOf(id); p != nil {
 		return p.name, index / p.block
 	}
 	return "", 0
@@ -92,8 +92,8 @@ func (sv Survey) Block(pool string, block uint32) BlockSurvey {
 }
 
 // HeavyBlocks returns a pool's blocks that have a weight, in any order.
-func (ps *poolTable) HeavyBlocks(pool string) (blocks []uint32) {
-	if p := ps.poolsBy[pool]; p != nil {
+func (sv Survey) HeavyBlocks(pool string) (blocks []uint32) {
+	if p := sv.m.poolsBy[pool]; p != nil {
 		for block, k := range p.dealt().marks {
 			if k.weight > 0 {
 				blocks = append(blocks, block)

@@ -210,15 +210,16 @@ func (ps *poolTable) appendWeights(b []byte) []byte {
 }
 
 // readWeights comes before the shards are read, so every block is still free.
-func (m *Machine) readWeights(d *decoder) {
-	for _, p := range m.pools {
+func (ld *loader) readWeights() {
+	d := ld.from
+	for _, p := range ld.pools {
 		p.byCount, p.turnover, p.dealAt, p.ordinaryPart = d.bool(), debounce{d.duration(), d.duration()}, d.duration(), uint32(d.upTo(WholeLoad))
 		for range d.upTo(maxBlockMarks) {
 			read := mark{block: uint32(d.below(p.blocksOf(int(p.size)))), part: uint32(d.upTo(WholeLoad)), weight: uint32(d.upTo(MaxWeight)), to: sessionID(d.upTo(maxSessions))}
 			if !d.require(p.marks[read.block] == nil, "a block has two weights") {
 				return
 			}
-			m.editMark(p, read.block, func(k *mark) { *k = read })
+			ld.editMark(p, read.block, func(k *mark) { *k = read })
 		}
 	}
 }

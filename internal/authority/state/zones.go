@@ -35,9 +35,9 @@ func (ts *setTable) appendPlacement(b []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(coded))), coded...)
 }
 
-func (ts *setTable) readPlacement(d *decoder) {
-	if coded := d.bytes(large); len(coded) > 0 {
-		ts.placement = new(pb.Placement)
-		d.require(proto.Unmarshal(coded, ts.placement) == nil, "the nodes' zones cannot be parsed")
+func (ld *loader) readPlacement() {
+	if coded := ld.from.bytes(large); len(coded) > 0 {
+		ld.placement = new(pb.Placement)
+		ld.from.require(proto.Unmarshal(coded, ld.placement) == nil, "the nodes' zones cannot be parsed")
 	}
 }
