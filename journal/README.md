@@ -260,7 +260,8 @@ The last column marks each entry whose design has been replaced since.
 | [simulation](replaced/simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
 | [storm-simulation](storm-simulation.md) | Thousands of clients in one seeded loop that charges for CPU, and the three loops of an overload | |
-| [one-allowance](one-allowance.md) | Renewals and notices by datagram, and one allowance for every probe, copy and dial | |
+| [one-allowance](one-allowance.md) | Renewals and notices by datagram, and one allowance for every probe, copy and dial | The copies, by [one-rule-for-renewals](one-rule-for-renewals.md) |
+| [one-rule-for-renewals](one-rule-for-renewals.md) | One schedule for renewals, an idle crowd's probes, and takeovers and standbys in a storm | |
 | [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
 | [checking-a-release](checking-a-release.md) | What a real upgrade, the earlier bugs and new seeds found in release 0.5.0 | |
 | [copying-and-cancelling](copying-and-cancelling.md) | Why a node dropped events that it held, how nodes share a survey, and when a replacement ends | |

@@ -5,7 +5,7 @@
 [The door's pauses](the-door-sets-the-pace.md) slow appends, but nothing can pause a renewal. In the simulation, one core of nodes collapsed at 36,000 to 40,000 workers with no fault.
 Separately, an overloaded leader is always later than its peers, so it handed over for being slow, which gained nothing and cost every worker a wait.
 
-All figures are from [the simulation](storm-simulation.md) at a scale of 8, with all nodes on one core. None has been confirmed with real processes.
+All figures but those of the last section are from [the simulation](storm-simulation.md) at a scale of 8, with all nodes on one core.
 
 ## Who decides that the cluster is full
 
@@ -50,4 +50,21 @@ We had expected the handshakes' fixed share to prevent that. But accepting is ou
 | 40 ms, likewise | 25,000 to 30,000 | Connections still stand in one queue in the kernel |
 | Ever less, for as long as it has no queue | It collapsed, on an earlier client | At this rate of appends a queue shows only after a second. A cold start took 1 s longer |
 
-None is in the product. The next thing to try is to say in the bulletin that new workers wait, and for how long, so that a newcomer costs one connection.
+None is in the product.
+
+We had meant to say in the bulletin that new workers wait. On paper that fails twice. A client does not know when it dials whether it is a worker, so readers and operators would wait too. And one bulletin costs a door
+0.3 ms, so 32,000 newcomers in 5 s would still take two cores. Only a door that does not accept protects the others. We let every simulated door know at once when any gateway had a queue, and rest 20 or 50 ms after each accept:
+3 and 4 of 6 runs then had no suspension. But operators, health checks and workers that change their door would stand in the same queue, so that is [a patch](patches/rest-after-accept.diff) and not the product.
+
+## With real processes
+
+These are single runs with TLS, with all nodes on one core of a busy machine, and workers that join at an even rate.
+
+| Run | Outcome |
+| --- | --- |
+| 12,000 workers with leases of 4 s, one gateway | The core carried them all, and no door closed |
+| 9,000 with leases of 5 s, one gateway, and three busy loops on the core | The gateway closed at about 4,000, with the right answer. For 24 s nobody was suspended and all events were confirmed. It then admitted more, workers went over to the servers' doors, and there were 3,829 suspensions and 35 lost leases |
+| 30,000 with leases of 4 s, two gateways | They closed at about 8,400, with the same calm for 24 s. After they had opened again, 7,499 leases were lost. The fleet's own two cores were full by then, so this run proves less |
+
+So a real door closes when it should, but **admission does not yet keep the admitted safe.** We infer two causes. Newcomers' handshakes keep their quarter of a door that is closed. And each door decides alone, so a server's door, which has
+few renewals, admits those that a gateway has refused. The next thing to try is one decision for the cluster, carried by the links' probes.

@@ -697,3 +697,15 @@ An independent reader found the first change less strict: it passed when an eras
 | Test | Now |
 | --- | --- |
 | `TestAMoveTakesTheCopiesOfIndexesAlongAndAnErasureRemovesThem` | It demanded that no copy stay, and failed in half of 16 loaded runs. But an object with no event of the erased stream is not rewritten. A copy must now stay exactly if its object does, and some object must be rewritten |
+
+## Renewals and storms
+
+Nobody but their author has checked these yet.
+
+| Test | Now |
+| --- | --- |
+| `TestHandshakesGetTheirShareOfAnyNumberOfCores` | It demands a sixteenth for a lagging server again. Release 0.6.0 also gave that while apply hardly rested, which is not restored |
+| `TestAFarClientGetsItsCreditInAFewRoundTrips` | It has its old upper bound at every distance |
+| `TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards` | It demands 13 s and no election, with five seeds. The expected failure that searched 30 seeds for a miss is gone |
+| `TestOneCoreCarries24000WorkersThroughAGatewaysDeath`, and the expected failure with 32,000 | One ordinary test with 32,000 workers and the same five seeds |
+| The two `TestKnownBugACrowd...` in `driver`, and `TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP` | Ordinary tests with the same faults and bounds |

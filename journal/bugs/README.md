@@ -197,6 +197,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [Three clients never learned of a restore if one old address was gone](three-clients-wait-for-ever-after-a-restore-with-one-address-gone.md)
 - [A door that was over 24 windows late had every bundle refused](very-late-door-has-every-bundle-refused.md)
 - [A worker whose large packets were dropped kept its shards, and said nothing](worker-behind-a-small-mtu-keeps-its-shards.md)
+- [A worker got too few tries to renew, and too late on its connection](worker-with-only-datagrams-gets-too-few-tries.md)
 - [A worker that had only datagrams lost its lease just after an outage](worker-with-only-udp-loses-its-lease.md)
 - [Workers stay suspended after a restore at a minority of their addresses](workers-stay-suspended-after-a-restore-at-one-address.md)
 - [A zone that lost its link to the leader's waited for its own doors](zone-that-loses-its-link-to-the-leaders-waits.md)

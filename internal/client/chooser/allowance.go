@@ -16,8 +16,6 @@ const (
 	promptly = 100 * time.Millisecond
 	// A client that cannot pay still asks each kind of question once in this time and two delays.
 	trickle = 800 * time.Millisecond
-	// In a crowd with datagrams, that time doubles with each round of the kinds, up to so often. Copies of renewals keep its leases meanwhile.
-	kinds, mostDoublings = 2, 3
 	// A crowd's questions must be a small part of its work. So there all but enough for one fault fades by one in this time, and a
 	// slow answer takes one for each ProbeTimeout.
 	oneFault, fadesEvery = 3*packetCost + doorCost, 250 * time.Millisecond
@@ -25,8 +23,6 @@ const (
 
 type allowance struct {
 	spent uint8
-	// unpaid counts the questions that it has not covered since the last prompt answer.
-	unpaid uint8
 	// prompt says that the latest answer was.
 	prompt                    bool
 	fadedAt, slowAt, dialedAt clock.Instant
@@ -34,14 +30,7 @@ type allowance struct {
 
 func (c *Chooser) canPay(cost uint8) bool { return c.allowance.spent+cost <= fullAllowance }
 
-func (c *Chooser) pay(cost uint8) {
-	if a := &c.allowance; !c.canPay(cost) {
-		a.unpaid = min(a.unpaid+1, kinds*mostDoublings)
-	}
-	c.drain(cost)
-}
-
-func (c *Chooser) drain(cost uint8) { c.allowance.spent = min(c.allowance.spent+cost, fullAllowance) }
+func (c *Chooser) pay(cost uint8) { c.allowance.spent = min(c.allowance.spent+cost, fullAllowance) }
 
 func (c *Chooser) earn(sentAt clock.Instant) {
 	a, took := &c.allowance, c.now.Sub(sentAt)
@@ -51,10 +40,10 @@ func (c *Chooser) earn(sentAt clock.Instant) {
 		}
 	}
 	if a.prompt = took < c.delay.distance+promptly; a.prompt {
-		a.spent, a.unpaid = max(a.spent, 1)-1, 0
+		a.spent = max(a.spent, 1) - 1
 	} else if c.inCrowd && sentAt >= max(a.slowAt, c.delay.outageAt) { // one delay holds up many
 		a.slowAt = c.now
-		c.drain(uint8(min((took-c.delay.distance)/ProbeTimeout, fullAllowance)))
+		c.pay(uint8(min((took-c.delay.distance)/ProbeTimeout, fullAllowance)))
 	}
 }
 
@@ -68,9 +57,6 @@ func (c *Chooser) AnsweredElsewhere(sentAt clock.Instant) {
 func (c *Chooser) affordAt(due, since clock.Instant, cost uint8) clock.Instant {
 	if c.canPay(cost) {
 		return due
-	}
-	if c.searchesByDatagram() && !c.path.ended {
-		return max(due, since.Add(c.trickle()<<(c.allowance.unpaid/kinds)))
 	}
 	return max(due, since.Add(c.trickle()))
 }
@@ -98,7 +84,7 @@ func (c *Chooser) thriftily(pause time.Duration) time.Duration {
 }
 
 // Resent pays for one.
-func (c *Chooser) Resent() { c.drain(packetCost) }
+func (c *Chooser) Resent() { c.pay(packetCost) }
 
 // DialIn returns how long the client must wait before it dials, or before it asks again. A dial that can wait does so while answers
 // are very slow, and in a crowd until it would leave something for a fault.
