@@ -25,17 +25,17 @@ func soundEvidence() evidence {
 func TestJudgingADisk(t *testing.T) {
 	type change = func(*evidence)
 	var (
-		reboot      change = func(e *evidence) { e.witness = nil }
-		noRecord    change = func(e *evidence) { e.record = recorded{kept: true} }
-		keepsNone   change = func(e *evidence) { e.record = recorded{} }
-		oldDisk     change = func(e *evidence) { e.mark.Writes, e.log = 15, &logView{base: position{8, 3}} }
-		emptyDisk   change = func(e *evidence) { e.mark, e.state, e.log = wal.Mark{}, wal.State{}, &logView{} }
-		onlyFounded change = func(e *evidence) { e.mark, e.log = wal.Mark{Writes: 1}, &logView{base: position{1, 1}} }
-		oneWrite    change = func(e *evidence) { e.mark.Writes-- } // which had no entry
-		cloned      change = func(e *evidence) { e.superseded = true }
-		grown       change = func(e *evidence) { e.record.members.Index = 12 }
-		noMembers   change = func(e *evidence) { e.record.members, e.record.membersErr = nil, io.ErrNoProgress }
-		noAcked     change = func(e *evidence) { e.record.acked, e.record.ackedErr = nil, io.ErrNoProgress }
+		reboot      = func(e *evidence) { e.witness = nil }
+		noRecord    = func(e *evidence) { e.record = recorded{kept: true} }
+		keepsNone   = func(e *evidence) { e.record = recorded{} }
+		oldDisk     = func(e *evidence) { e.mark.Writes, e.log = 15, &logView{base: position{8, 3}} }
+		emptyDisk   = func(e *evidence) { e.mark, e.state, e.log = wal.Mark{}, wal.State{}, &logView{} }
+		onlyFounded = func(e *evidence) { e.mark, e.log = wal.Mark{Writes: 1}, &logView{base: position{1, 1}} }
+		oneWrite    = func(e *evidence) { e.mark.Writes-- } // which had no entry
+		cloned      = func(e *evidence) { e.superseded = true }
+		grown       = func(e *evidence) { e.record.members.Index = 12 }
+		noMembers   = func(e *evidence) { e.record.members, e.record.membersErr = nil, io.ErrNoProgress }
+		noAcked     = func(e *evidence) { e.record.acked, e.record.ackedErr = nil, io.ErrNoProgress }
 	)
 	// outcome is the part of a verdict that each row gives in full.
 	type outcome struct {
