@@ -12,7 +12,7 @@ Read these first, in this order. [The architecture](../docs/internals/architectu
 | --- | --- | --- |
 | One step checks the token and numbers the events, so the data depends on no clock | [leases-and-fencing](leases-and-fencing.md) | [blocks](blocks.md) |
 | Leases are counted in the log, so they survive a change of leader | [service-time](service-time.md) | [failover](failover.md) |
-| A server does not trust its disk until it has proof | [unsure-servers](unsure-servers.md) | [log-repair](log-repair.md) |
+| A server does not trust its disk until it has proof | [unsure-servers](unsure-servers.md) | [judging-once](judging-once.md), [log-repair](log-repair.md) |
 | A recovery that may have lost commits begins a new, named history | [epochs](epochs.md) | [epochs-in-storage](epochs-in-storage.md) |
 | Storage scales out, while one Raft log stays the only authority | [storage-sets-authority](storage-sets-authority.md) | [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
 | A node deletes only what a committed entry allows | [deletion-gate](deletion-gate.md) | [archive-checks](archive-checks.md) |
@@ -85,6 +85,7 @@ The last column marks each entry whose design has been replaced since.
 | [consensus-parts](consensus-parts.md) | Splitting that core by job | |
 | [elections](elections.md) | Elections, handover and timers | |
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
+| [judging-once](judging-once.md) | One pure verdict on a starting disk, one check of a mark, and what was left apart | |
 | [epochs](epochs.md) | Naming each history, so that a recovery is a restore in place | |
 | [epochs-in-storage](epochs-in-storage.md) | Cutting the storage nodes' folders at the fork, and rolling trims forward | |
 | [witness-in-the-record](witness-in-the-record.md) | Noticing that all disks went back in a reboot | |
@@ -294,6 +295,7 @@ The last column marks each entry whose design has been replaced since.
 | [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |
 | [suspicions](suspicions.md) | What became of the suspicions that independent tests had left open | |
 | [caveats](caveats.md) | What became of each caveat and contradiction in the manual of b4c77bc | |
+| [smaller-types](smaller-types.md) | Moving jobs out of `Machine` and `Replica`, duplicates, and the counts of 0.6.0 and 0.7.0 | |
 | [a-trial-for-each-issue](a-trial-for-each-issue.md) | How each known issue is shown, and the fixes that were left | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why | |

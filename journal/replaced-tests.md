@@ -709,3 +709,12 @@ Nobody but their author has checked these yet.
 | `TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards` | It demands 13 s and no election, with five seeds. The expected failure that searched 30 seeds for a miss is gone |
 | `TestOneCoreCarries24000WorkersThroughAGatewaysDeath`, and the expected failure with 32,000 | One ordinary test with 32,000 workers and the same five seeds |
 | The two `TestKnownBugACrowd...` in `driver`, and `TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP` | Ordinary tests with the same faults and bounds |
+
+## One harness for the known issues
+
+No trial's limits, load or expected verdict changed. Nobody else has checked these yet.
+
+| Trials | Now |
+| --- | --- |
+| The six Python trials with TLS | They use `secured.py`. Their nodes have no clock file, which none of them set. The stale read's trim is given by the command line, and not over HTTP, and its read has a new connection |
+| The Go trials whose nodes have network namespaces | Their packets are routed, where they crossed a bridge |
