@@ -30,6 +30,10 @@ public final class Doors {
   private static final double LONGEST_POSTPONEMENT = 3;
 
   private static final double DISCOVER_EVERY = 30;
+
+  /** A list that was made during an election may lack something, of which no news will come. */
+  private static final double LONGEST_UNLISTED = 300;
+
   private static final double WIDE_PROBE_PAUSE = 0.5;
 
   /** More at once would keep the renewals from the loop. Those that wait for news do not count. */
@@ -42,6 +46,8 @@ public final class Doors {
 
   /** A session was given up, and no large request has been answered since. */
   private boolean narrow;
+
+  private double listedAt;
 
   public Doors(Network network, double lease) {
     this.network = network;
@@ -211,11 +217,13 @@ public final class Doors {
   }
 
   private void learn(Scope scope, Runnable then) {
+    double began = Loop.now();
     call(
         scope,
         Rpc.STATUS,
         LIST,
         status -> {
+          listedAt = began;
           Set<String> before = directory.servers();
           directory.learn(status);
           network.trust().revoked().learn(status.getRevocations());
@@ -243,13 +251,19 @@ public final class Doors {
         () -> {
           keepLearning();
           round.after(DISCOVER_EVERY / 2, round::cancel);
-          Runnable improve = () -> atDoor(round, visit -> improve(round, visit));
-          if (directory.discovers() || network.access().tls()) {
-            learn(round, improve);
-          } else {
-            improve.run();
-          }
+          atDoor(round, visit -> learnIfNeeded(round, visit));
         });
+  }
+
+  private void learnIfNeeded(Scope round, Visit visit) {
+    boolean known =
+        visit.door().hasNoNewsSince(listedAt) && Loop.now() - listedAt < LONGEST_UNLISTED;
+    if (!known && (directory.discovers() || network.access().tls())) {
+      learn(round, () -> atDoor(round, latest -> improve(round, latest)));
+    } else {
+      visit.door().keepOpen(visit.scope);
+      improve(round, visit);
+    }
   }
 
   private void improve(Scope round, Visit visit) {

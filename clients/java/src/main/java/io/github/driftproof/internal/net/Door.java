@@ -44,6 +44,7 @@ public final class Door {
   private static final byte[] SERVING = {8, 1};
   private static final double LEAST_SPARE_GAP = 1;
   private static final double MOST_SPARE_GAP = 4;
+  private static final double LONGEST_REST = 25;
 
   /** A standby's appends get this long to leave its connection, which then needs no second. */
   private static final double LEAVING_APPENDS = 0.5;
@@ -73,6 +74,7 @@ public final class Door {
   /** How long a handshake may last before a spare races it. It is 0 until the door has answered. */
   private double spareGap;
 
+  private double calledAt;
   private double sharedUntil;
   private boolean shared;
   private int bulkCalls;
@@ -145,6 +147,24 @@ public final class Door {
   public void settleAfter(double seconds) {
     frames.dialBy(Loop.now() + seconds);
     sharedUntil = Math.min(sharedUntil, Loop.now() + seconds + LEAVING_APPENDS);
+  }
+
+  /**
+   * Says whether the doors, the version and the revocations are as they were at that time. A door
+   * greets each connection for frames again when those change.
+   */
+  public boolean hasNoNewsSince(double time) {
+    return frames.hasNoNewsSince(time);
+  }
+
+  /**
+   * Keeps the door from closing the connection for sessions, if this is called twice a minute. In
+   * an overload, renewals must find that open.
+   */
+  public void keepOpen(Scope scope) {
+    if (Loop.now() - calledAt > LONGEST_REST) {
+      probe(scope, false, health -> {});
+    }
   }
 
   /** Keeps the next calls from waiting behind events. */
@@ -417,6 +437,7 @@ public final class Door {
               message -> loop.post(() -> scope.run(() -> replied(message))),
               (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));
       boolean lane = laneFor(bulk);
+      calledAt = lane ? calledAt : Loop.now();
       bulkCalls += bulk ? 1 : 0;
       // No event waits for a standby.
       double gap = lane && sharedUntil < Double.POSITIVE_INFINITY ? spareGap() : 0;

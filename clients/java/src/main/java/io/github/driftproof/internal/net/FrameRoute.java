@@ -53,6 +53,7 @@ final class FrameRoute implements FrameConnection.Owner {
 
   private double dialFrom;
   private double dialledAt;
+  private double greetedAt;
 
   FrameRoute(
       Door door,
@@ -73,6 +74,11 @@ final class FrameRoute implements FrameConnection.Owner {
   /** Says which door has the connection, or returns null if none has. */
   String reached() {
     return welcome == null ? null : welcome.door();
+  }
+
+  /** See {@link Door#hasNoNewsSince}. */
+  boolean hasNoNewsSince(double time) {
+    return isOpen() && greetedAt < time;
   }
 
   /** Opens a stream, once a handshake has ended or has lasted for so many seconds. */
@@ -200,6 +206,7 @@ final class FrameRoute implements FrameConnection.Owner {
   @Override
   public void welcomed(Welcome latest) {
     welcome = latest;
+    greetedAt = Loop.now();
     door.noteLeaveWithin(latest.leaveWithin());
     changed.fire();
     streams.forEach(stream -> stream.told = latest);
