@@ -11,7 +11,7 @@
 //	go run ./bench/languages -flood 200 java          # one worker, in any language but Go, appends as fast as it can
 //
 // go-tcp and java-tcp are those clients where UDP is blocked. A process's Java workers all start together, which takes
-// each some 50 ms of CPU. On few cores, JAVA_TOOL_OPTIONS=-DatOnce=4 has them take turns.
+// up to 90 ms of CPU for each. On few cores, JAVA_TOOL_OPTIONS=-DatOnce=4 has them take turns.
 package main
 
 import (
