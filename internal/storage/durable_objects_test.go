@@ -197,12 +197,12 @@ func TestTheCollectorLooksForTheSuccessorBeforeEachDeletion(t *testing.T) {
 	must(t, err)
 
 	var deleted []string
-	bucket.before.Store(new(func(_ context.Context, request, name string) error {
+	bucket.before.Store(new(func(ctx context.Context, request, name string) error {
 		if request == "delete" && slices.ContainsFunc(parts, func(part catalog.Run) bool { return n.archiver.ObjectName(part.Info) == name }) {
 			deleted = append(deleted, name)
 			_ = objects.Remove(n.archiver.ObjectName(merged))
 		}
-		return nil
+		return ctx.Err()
 	}))
 	if _ = n.tryArchive(r, true); len(deleted) != 1 {
 		t.Errorf("the successor was lost during the first deletion, and the collector deleted %v", deleted)

@@ -86,6 +86,28 @@ func TestAnUncommittedObjectIsTakenIfItBeginsInThePresentEpoch(t *testing.T) {
 	}
 }
 
+// A stand-in has no cuts, so a backup that had ended inside it could not go on.
+func TestAnEarlierObjectWithNoEventsIsTakenForALostOne(t *testing.T) {
+	t.Parallel()
+	n, bucket, r := withManyObjects(t, 2)
+	n.history.trimAll()
+	n.apply()
+	empty, err := n.rewrite(t.Context(), n.runs()[1:2], archiver.Level, n.history.first)
+	must(t, errors.Join(err, n.tryArchive(r, true)))
+	lost := run.Info{Extent: n.runs()[:2].Joined(topLevel), Events: 1, Bytes: 1}
+	n.shut()
+	n.fs, n.epochs, n.archived = newMem(2), epoch.Chain{{Id: 1, Index: empty.Through}}, []string{lost.Name()}
+	n.open()
+	n.until("it has taken the object", func() bool {
+		n.poll()
+		took, _ := n.node.TakeCopies(t.Context(), 0, new(pb.Member))
+		return took
+	})
+	if names, _ := bucket.List(t.Context()); !n.catalog.Has(catalog.Run{Info: empty}) {
+		t.Errorf("of %v it has %v", names, n.catalog.Runs())
+	}
+}
+
 func TestARunWaitsAWhileForTheOneBeforeItToBeArchived(t *testing.T) {
 	t.Parallel()
 	n, _, r := withManyObjects(t, 1)

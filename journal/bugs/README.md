@@ -887,6 +887,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [A dry run of `set accept-loss` said that nothing was lacking while reads waited](dry-run-says-nothing-is-lost-while-reads-wait.md)
 - [`set accept-loss` refuses an object that was uploaded and not yet committed](accept-loss-refuses-an-uncommitted-object.md)
 - [A lost object with no index holds up a replacement](lost-object-with-no-index-holds-up-a-replacement.md)
+- [An archive that was put back ended a chain of backups](put-back-archive-ends-a-chain-of-backups.md)
 - [A lost object and one bad block cost a node's whole copy](lost-object-and-one-bad-block-cost-the-whole-copy.md)
 - [A lost object stays in the ledger after its loss is accepted](lost-object-stays-in-the-ledger-after-accept-loss.md)
 - [A merge crosses the edge of a lost object](merge-crosses-the-edge-of-a-lost-object.md)

@@ -63,6 +63,18 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	}
 	l := s.Set.Layout()
 	committed := archiver.Counting(l.State.GetArchived())
+	var empty []run.Info
+	if len(objects)+len(committed) > 0 {
+		if empty, err = s.emptyObjects(ctx); err != nil {
+			return false, err
+		}
+	}
+	// One with no events has the cuts that a stand-in would lack. One that ends before the present epoch may have been emptied by a trim that the log has lost.
+	for _, e := range empty {
+		if inPresentEpoch(e.Through, l.State) && len(s.Catalog.Runs().Overlap(e.After, e.Through)) == 0 {
+			objects = append(objects, archiver.Listed{Name: s.Archiver.ObjectName(e), Run: e, Bytes: s.Archiver.Object(ctx, e, true)})
+		}
+	}
 	objects = slices.DeleteFunc(objects, func(o archiver.Listed) bool { return !s.needs(ctx, o.Run, l, committed) })
 	slices.SortStableFunc(objects, func(a, b archiver.Listed) int { // the latest first, and of those the widest
 		return cmp.Or(cmp.Compare(b.Run.Through, a.Run.Through), cmp.Compare(a.Run.After, b.Run.After), cmp.Compare(b.Run.Events, a.Run.Events))
@@ -74,12 +86,6 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 		digests[r.After], digests[r.Through] = r.AfterDigest, r.Digest
 	}
 	followOn(digests, objects, l.State)
-	var empty []run.Info
-	if len(objects) > 0 {
-		if empty, err = s.emptyObjects(ctx); err != nil {
-			return false, err
-		}
-	}
 	chosen := map[run.Info]archiver.Listed{}
 	from := outsider{fetch: func(r catalog.Run, dst io.Writer) error {
 		_, err := io.Copy(dst, io.NewSectionReader(chosen[r.Info].Bytes, 0, r.Bytes))
@@ -90,7 +96,7 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	var unproven error
 	for _, o := range objects {
 		r := catalog.Run{Info: o.Run}
-		for _, e := range empty { // it is not taken, but its name leads from one cut to another
+		for _, e := range empty { // even if it is not taken, its name leads from one cut to another
 			if end, known := digests[e.Through]; known && end == e.Digest {
 				digests[e.After] = e.AfterDigest
 			}
@@ -101,7 +107,7 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 		chosen[r.Info] = o
 		if end, known := digests[r.Through]; known && end == r.Digest && len(from.runs.Overlap(r.After, r.Through)) == 0 {
 			from.runs, digests[r.After] = slices.Insert(from.runs, 0, r), r.AfterDigest
-		} else if !s.fillsHoles(o, digests) {
+		} else if r.Events > 0 && !s.fillsHoles(o, digests) {
 			unproven = from.refusal(r, "cannot be shown to be of this history")
 		}
 	}
@@ -112,20 +118,24 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 // followOn adds to some known cuts the ends of the objects that begin at one in the present epoch. The log never goes back within an epoch,
 // so no other history leads on from there. The latest object comes first. See journal/bugs/accept-loss-refuses-an-uncommitted-object.md.
 func followOn(digests map[uint64]uint64, objects []archiver.Listed, state *pb.SetState) {
-	present := epoch.Chain(state.GetEpochs()).Last()
 	for _, o := range slices.Backward(objects) {
 		_, endIsKnown := digests[o.Run.Through]
-		if r := o.Run; present != nil && r.After >= present.GetIndex() && r.AfterDigest != 0 && digests[r.After] == r.AfterDigest && !endIsKnown && r.Through <= state.GetSealed() {
+		if r := o.Run; inPresentEpoch(r.After, state) && r.AfterDigest != 0 && digests[r.After] == r.AfterDigest && !endIsKnown && r.Through <= state.GetSealed() {
 			digests[r.Through] = r.Digest
 		}
 	}
+}
+
+func inPresentEpoch(index uint64, state *pb.SetState) bool {
+	present := epoch.Chain(state.GetEpochs()).Last()
+	return present != nil && index >= present.GetIndex()
 }
 
 // emptyObjects returns the runs with no events that the archive has and the ledger does not name, the latest first.
 func (s *Node) emptyObjects(ctx context.Context) (empty []run.Info, _ error) {
 	names, err := s.Archiver.List(ctx)
 	for _, name := range names {
-		if info, ours := s.Archiver.ParseObject(name); ours && info.Events == 0 && info.Digest != 0 {
+		if info, ours := s.Archiver.ParseObject(name); ours && info.Events == 0 && info.Digest != 0 && name == s.Archiver.ObjectName(info) {
 			if a, _ := s.Archiver.Committed().Next(info.After); a.Info != info {
 				empty = append(empty, info)
 			}
