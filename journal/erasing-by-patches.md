@@ -59,6 +59,7 @@ Most of the mock's time is its own joining of the parts. `BenchmarkPatch` makes 
 ## Wrong guesses
 
 - A store that lacks a feature seemed sure to say so with status 400 or 501. MinIO takes the upload with a checksum and then copies nothing into it, which showed as a store that cannot tie an upload to its bucket. Every patch became a rewrite, and the test with kills passed all the same.
+- Sixteen patches on their way seemed enough at any size. One of 140 simulated runs (seed 901575) had 1,236 small objects, and its erasure ran out of time, since each sixteen waited for the grace before deletion. The bound is now by bytes too.
 - A patch that is damaged after its check seemed to mend itself, as a rewrite does while the leader still has it. But no disk has a patch. The old object stays, and the case is that of any damaged object.
 
 ## What is left

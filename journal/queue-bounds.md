@@ -120,6 +120,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Open runs of a set | 512 between uses | they are opened again when needed |
 | Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
 | Archived runs that are being fetched ahead | 128 for a stream or a feed while the node has under 512, and 64 for a subject | the read takes smaller batches |
+| Objects that an erasure has patched, and whose old ones are still there | 16, or more up to 16 GiB | the erasure waits |
 | Long lists of a locator's entries in memory | 256 for each set | they are read again |
 | Readers that wait for the local disk without a turn | 32 | further ones keep their turns |
 | Runs that wait for a check because peers keep asking for them | 16 for each set | the peer goes on asking |

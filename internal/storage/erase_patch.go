@@ -22,7 +22,7 @@ func (r round) isToPatch(in catalog.Run) bool {
 // patchOrShrink returns the run that is to take the place of a claimed one.
 func (r round) patchOrShrink(c *claim, index uint64, in catalog.Run, first firstKept) (run.Info, error) {
 	if r.isToPatch(in) {
-		if !r.archiver.TakesPatches() {
+		if !r.archiver.TakesPatches(r.cfg.PatchedBytes) {
 			return run.Info{}, errAwaitsPatches
 		}
 		r.reserve(c, 2*c.scratch) // or else other jobs would leave room for all of its events

@@ -40,7 +40,7 @@ type patchable struct {
 }
 
 func newPatchable(t testing.TB, fs disk.FS, store archive.Bucket, objects, kib int) *patchable {
-	p := &patchable{newNode(t, newHistory(1, 2), fs, Options{FanIn: 2, Bucket: store, SmallGroup: 8 << 10}), store, new(record)}
+	p := &patchable{newNode(t, newHistory(1, 2), fs, Options{FanIn: 2, Bucket: store, SmallGroup: 8 << 10, PatchedBytes: 2 << 20}), store, new(record)}
 	noise := rand.NewChaCha8([32]byte{})
 	p.history.windowWeight = 1 << 40
 	for range 2 * objects {
@@ -126,7 +126,12 @@ func hasEventsHere(r catalog.Run) bool { return isDue(r) && r.Events > 10 }
 func TestAnErasurePatchesObjectsWithNoCopyOnTheDisk(t *testing.T) {
 	t.Parallel()
 	const objects = 20
-	p := newPatchable(t, newMem(1), archive.Folder{FS: newMem(9)}, objects, 100)
+	few := newPatchable(t, newMem(1), archive.Folder{FS: newMem(9)}, objects, 50)
+	few.reachArchive()
+	if before := len(few.objects()); few.tryErase(t.Context()) != nil || len(few.objects()) != before+objects {
+		t.Errorf("one round has patched %d small objects", len(few.objects())-before)
+	}
+	p := newPatchable(t, newMem(1), archive.Folder{FS: newMem(9)}, objects, 200)
 	p.reachArchive()
 	before := len(p.objects())
 	if must(t, p.tryErase(t.Context())); len(p.withSecret()) != objects || len(p.objects()) != before+16 || p.countRuns(hasEventsHere) > 0 {

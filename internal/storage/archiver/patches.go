@@ -21,8 +21,8 @@ import (
 // upload. One that a leader leaves uncommitted is a stray. See models/patch.pml and journal/erasing-by-patches.md.
 
 const (
-	// mostPatches objects may be in the archive beside their patches.
-	mostPatches = 16
+	// So many objects may be in the archive beside their patches, whatever their size.
+	patchesOfAnySize = 16
 	// For so long after a store has made an object, its checksum of that counts as reading it back.
 	checksumLasts = 10 * time.Minute
 )
@@ -61,11 +61,20 @@ func (ps *patches) forget(p patch) {
 
 // IsPatched reports whether a run's patch is on its way to take the run's place.
 func (ar *Archiver) IsPatched(old run.Info) bool {
-	return slices.ContainsFunc(ar.patches.all(), func(p patch) bool { return p.old == old })
+	ar.patches.mu.Lock()
+	defer ar.patches.mu.Unlock()
+	return slices.ContainsFunc(ar.patches.list, func(p patch) bool { return p.old == old })
 }
 
-// TakesPatches is false while the node does not lead, or has enough of them on their way.
-func (ar *Archiver) TakesPatches() bool { return ar.Leads() && len(ar.patches.all()) < mostPatches }
+// TakesPatches is false while the node does not lead, or has enough of them on their way, and those have so many bytes.
+// Each waits for its old object's grace, so a count alone would hold small ones to sixteen a minute.
+func (ar *Archiver) TakesPatches(bytes int64) bool {
+	pending := ar.patches.all()
+	for _, p := range pending {
+		bytes -= p.made.Bytes
+	}
+	return ar.Leads() && (len(pending) < patchesOfAnySize || bytes > 0)
+}
 
 // MayPatch reports whether a run counts in the ledger, and its object lies where uploads go.
 func (ar *Archiver) MayPatch(old run.Info) bool {
