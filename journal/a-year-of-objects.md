@@ -36,22 +36,36 @@ and 75 MB/s of 16 MiB parts. With 16 of each at once, an upload and two reads in
 | A start opens 32 objects at each end | 64 objects, and not all |
 | A new disk records old runs from its ledger | At a year it had not ended after 90 s, and then took 8.0 s. Asking the peers for no list of those runs made that 4.2 s |
 | Sixteen expired objects become one run of marks | 1 upload and 2 entries, where there were 17 and up to 34 |
+| The copies of indexes are listed in stretches, 32 at once | Asking for them first had made a new disk take 21.6 s at a year, and over a minute at five. That is now 9.0 and 33 s |
+| A list of runs comes [in stretches](bugs/list-of-runs-outgrows-a-frame.md) | Nothing at a year. At five, a quarter of a core on each node |
+| A snapshot shares the list of archived runs | Beginning one held apply for 4.3 ms at a year and 14 ms at five, and now for under 0.1 ms |
 
 ## Measured
 
-These are on four cores of a busy machine, with data in memory, 2,000 events/s and no readers. Each run of the past is tiny, so they show the cost of the runs' number.
+Each run of the past is tiny, so these show the cost of the runs' number. `a-year-old` ran at its full load on 32 quiet cores, for 40 s, by turns with the same load on a new cluster.
+That was before the last three changes above. The second run at a year had no lookups, nor had any new one. In the first new one the host was busy.
 
-| | New | A day | 30 days | A year |
+| | New | A year |
+| --- | --- | --- |
+| The appends' p99, with a server wiped half way | 26.5, 11.3, 11.4 ms | 14.0, 10.1, 11.3 ms |
+| The same in the first sixth | 36.7, 11.6, 8.3 ms | 7.9, 7.7, 7.7 ms |
+| In the last sixth, when only the old cluster was still filling that disk | 8.7, 7.2, 7.2 ms | 9.7, 9.4, 11.8 ms |
+| One parcel's p99, at 100 lookups a second | | 146 and 114 ms |
+| The largest node | 1,326, 1,183, 1,208 MiB | 1,510, 1,341, 1,480 MiB |
+
+So the 1.17 s that lookups had on four cores were the cores'. The wiped server was not whole in the 19 s that those runs left it.
+
+These are single runs on four cores of a busy machine, at 2,000 events/s with no lookups. At five years the data was in memory.
+
+| | A day | 30 days | A year | Five years |
 | --- | --- | --- | --- | --- |
-| Runs | 0 | 167 | 5,013 | 60,987 |
-| A wiped server is whole after | | 1.1 s | 1.3 s | 4.2 s |
-| A killed server applies the log again within | | | | 2.1 s |
-| The appends' p50, in three alternating runs | 3.6, 3.2, 2.9 ms | | | 3.1, 3.2, 3.1 ms |
-| Their p99 | 9.7, 14, 34 ms | | | 20, 30, 17 ms |
-| The nodes' cores | 2.1, 2.2, 2.3 | | | 2.2, 2.2, 2.2 |
-| A node's memory | 75 MiB | | | 210 MiB |
+| Runs | 167 | 5,013 | 60,987 | 304,936 |
+| A wiped server is whole after | 2.0 s | 5.4 s | 9.0 s | 33 s |
+| Three servers start at once, on folders that have just been written | 0.25 s | 1.2 s | 9.5 s | 6.4 s |
+| The archiver's and the mergers' looks at the list, in parts of a core | | | Too few to show | 2% |
+| A change of the ledger's list holds apply, in `BenchmarkLongCatalogue` | | | 1.1 to 1.9 ms | 6.9 to 7.9 ms |
 
-The median p99 is 1.4 times the new cluster's, and the target is 1.2. The machine's noise is larger than that, so it needs a quiet one. The wipes and the kill are single runs.
+A killed server with its data in memory applied the log again within 2.1 s at a year.
 
 A rule that expired 13 days of a year at once removed 1,100 objects from a follower's list in 72 s, where 0.6.0 deleted 2 in 30 s at ten days. Real indexes take longer to read.
 
@@ -77,10 +91,13 @@ but moves and erasures would have had more marks to close. The collector looks w
 
 **The catalogue is a flat list, in the state and in memory.** We were to keep its old parts in the bucket, as a tree by time, and did not build that. At a year the list has 6 MB in a snapshot of
 about 60, and 4.4 MB on a node. It is also the only record of which objects ought to exist that does not go with the bucket, and reads, erasures, recoveries and salvages all
-take it as a slice. The price is that some background work still goes through it: each change of a folder copies it, and the archiver and the mergers compare it each second. A tree pays off at about ten times this number.
+take it as a slice. The price is that some background work still goes through it: each change of a folder copies it, and the archiver and the mergers compare it each second. The table above shows that it is not the limit. At five years the list costs
+2% of a core, and one step of 8 ms for each object, which is every nine minutes. What did show at that age was a frame's size, a listing and a snapshot's first step, and each took a few lines. A tree pays off at about ten years.
 
 **Expiry still uploads.** A run also has the ranges of ended tokens, by which a client learns whether its append was stored, and the marks by which a feed learns what it missed. With no upload
 those would be only on the nodes, or lost. They take about a ten-thousandth of the sixteen objects' bytes.
+We looked at two more ways to do without. Keeping each object's copy of its index in its place needs no upload, but leaves 3.4 TB a year that never expire. Letting the ranges and marks
+go with their object needs only one entry, but a client that was cut off for longer than the retention could then not learn of its append, which is promised. One small upload every two hours costs less than either.
 
 **`backup --new-only` is off by default.** A backup that does not read the earlier files can report success on top of a damaged one.
 
@@ -93,8 +110,9 @@ those would be only on the nodes, or lost. They take about a ten-thousandth of t
 
 ## What still grows
 
-- **An erasure** rewrites each object that has the stream, one at a time, and reads it back three times. At 30 days that is about two weeks (extrapolated from the rates above and those of merging), where the target is a day.
-  That needs several rewrites at once on all nodes, or `UploadPartCopy` for the blocks that stay and checks of only the others.
+- **An erasure** [patches](erasing-by-patches.md) each object that has the stream, and their locators are then made again.
+- A start lists the folder of runs, and asks each peer once for its list. A new disk makes an empty file for each run, which is most of its time at five years.
+- A new disk is whole only once it has the indexes that no node has evicted. At full size that is the cache's 50 GB, or 40 s more at 10 Gbit/s (worked out).
 - A folder is listed whole, as is a bucket in an erasure, a move, a recovery and a search for a lost object.
 - An archive of an earlier release keeps its sixteen times as many objects until they expire.
 - The reads that check a new object come in bursts of up to 800 MB/s on each node. We did not measure what that costs the appends on a real network, nor a merge of 256 windows at full size.
