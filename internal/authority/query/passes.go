@@ -16,8 +16,11 @@ import (
 // One goroutine serves all pushes that have reached the end of their streams. In each pass it reads and codes a stream's new
 // events once, and writes once to each door. It does only the plain case, and hands any other back to the push's own goroutine.
 const (
-	// Passes begin at least this far apart, and rest for as long as they took.
+	// Passes begin at least this far apart.
 	passGap = 2 * time.Millisecond
+	// With fewer cores than these, they also rest for as long as they took, which leaves most of the server to appends. On a larger one
+	// that would only double each stall, and leave the next pass twice as much. See journal/disk-and-collector.md.
+	restlessCores = 4
 	// A connection gets so many bytes in a pass. Past that, its pushes take turns like other reads.
 	passBytes = 4 << 20
 	// So many streams are looked up under one hold of the state machine.
@@ -57,8 +60,16 @@ func (r *Readers) ServeFollowers(ctx context.Context) {
 		clear(p.taken)
 		p.doors = slices.Delete(p.doors, 0, len(p.doors))
 		pushed.Ring()
-		_ = clock.Sleep(ctx, clk, max(min(passGap-clk.Now().Sub(began), passGap), min(worked, confirmEvery)))
+		_ = clock.Sleep(ctx, clk, pauseAfterPass(clk.Now().Sub(began), worked, r.cfg.Cores))
 	}
+}
+
+// pauseAfterPass takes how long a pass took, and for how much of that it worked.
+func pauseAfterPass(took, worked time.Duration, cores int) time.Duration {
+	if cores >= restlessCores {
+		worked = 0
+	}
+	return max(min(passGap-took, passGap), min(worked, confirmEvery))
 }
 
 // confirm ends all pushes if a barrier fails, so that their readers go to another server.
