@@ -4,9 +4,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // storing takes a queue's bundles to the leader. Those of set 0 go whole, since the Raft log stores them on the servers in
@@ -25,6 +27,7 @@ type storing struct {
 // pack compresses a bundle and empties its builder.
 func (s *storing) pack(b *bundle) {
 	b.number = s.bundler.cfg.Upstream.NextNumber()
+	b.builder.Tight = packsTightly(s.bundler.cfg.Net)
 	if s.set == 0 {
 		b.entry = b.builder.Finish(b.entry[:0], b.number)
 		b.size = len(b.entry)
@@ -34,6 +37,12 @@ func (s *storing) pack(b *bundle) {
 	b.heads = wire.Heads{Set: s.set, Sum: wire.BundleSum(b.stored), EventBytes: b.builder.EventBytes(), Bundle: b.builder.AppendHeads(b.heads.Bundle[:0])}
 	b.builder.Reset()
 	b.size = len(b.stored)
+}
+
+// packsTightly is true of a door in a zone. Its bundles cross between zones two or three times, and those bytes cost far more than
+// the CPU that saves them. In one zone it would only slow the door. See journal/disk-and-collector.md.
+func packsTightly(net *transport.Network) bool {
+	return net != nil && net.Zone() != "" && net.Versions().Current() >= version.V7
 }
 
 // send is false if the door has learned of an erasure since the bundle was opened. It judges that under the pipeline's

@@ -36,6 +36,9 @@ const maxBundleEvents = minlz.MaxBlockSize
 
 // BundleBuilder packs appends into a bundle. The zero value is ready.
 type BundleBuilder struct {
+	// Tight spends more time for fewer bytes, until the next Reset. It needs cluster version 7.
+	Tight bool
+
 	count                         int
 	token                         Token // of the last head
 	heads, secrets, sizes, events []byte
@@ -98,7 +101,11 @@ func (b *BundleBuilder) appendBody(dst []byte, parts byte) []byte {
 	}
 	if parts&layoutEvents != 0 {
 		var codec byte
-		dst, codec = compress(append(dst, b.sizes...), b.events)
+		if dst = append(dst, b.sizes...); b.Tight {
+			dst, codec = compressTightly(dst, b.events)
+		} else {
+			dst, codec = compress(dst, b.events)
+		}
 		dst[start+layoutAt] |= codec
 	}
 	return dst
@@ -241,7 +248,7 @@ func (b *Bundle) parseSizes() bool {
 
 // Events appends to dst the coded events of all the appends, one append after another.
 func (b *Bundle) Events(dst []byte) ([]byte, error) {
-	if events, ok := decompress(dst, b.block, b.layout&layoutCodec, b.size); ok && b.HasEvents() {
+	if events, ok := decompressAny(dst, b.block, b.layout&layoutCodec, b.size); ok && b.HasEvents() {
 		return events, nil
 	}
 	return dst, garbled("a bundle's events do not match its heads")

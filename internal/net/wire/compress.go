@@ -17,6 +17,8 @@ const (
 	// codecHuffman is MinLZ, whose output is then coded in pieces. A piece is uvarints of its size before and
 	// after coding, and its bytes. If the sizes are equal, it was left as it was.
 	codecHuffman
+	// codecZstd is one frame of zstd. It needs cluster version 7.
+	codecZstd
 )
 
 const (

@@ -14,10 +14,13 @@ func FuzzCodec(f *testing.F) {
 	fillBundle(&b, 400)
 	block, _ := compress(nil, b.events)
 	f.Add(block, uint32(len(b.events)), uint8(40))
+	block, _ = compressTightly(nil, b.events)
+	f.Add(block, uint32(len(b.events)), uint8(40))
+	f.Add(block, uint32(len(b.events)-1), uint8(255))
 	f.Fuzz(func(t *testing.T, data []byte, size uint32, stretch uint8) {
 		size %= 3 * huffmanPiece
-		for codec := range byte(codecHuffman + 2) {
-			if got, ok := decompress([]byte("kept"), data, codec, int(size)); ok && (len(got) != 4+int(size) || string(got[:4]) != "kept") {
+		for codec := range byte(codecZstd + 2) {
+			if got, ok := decompressAny([]byte("kept"), data, codec, int(size)); ok && (len(got) != 4+int(size) || string(got[:4]) != "kept") {
 				t.Fatalf("codec %d gave %d bytes for %d, or changed those before them", codec, len(got)-4, size)
 			}
 		}
@@ -26,14 +29,16 @@ func FuzzCodec(f *testing.F) {
 			from := r.IntN(len(data))
 			events = append(events, data[from:min(len(data), from+1+int(stretch))]...)
 		}
-		block, codec := compress(nil, events)
-		// A sort unpacks into memory that it shares, and that has just enough room.
-		shared := bytes.Repeat([]byte{0xa5}, len(events)+64)
-		if _, ok := decompress(shared[:0:len(events)], block, codec, len(events)); !ok || !bytes.Equal(shared[:len(events)], events) {
-			t.Fatalf("%d bytes did not come back in place through codec %d", len(events), codec)
-		}
-		if bytes.Count(shared[len(events):], []byte{0xa5}) != 64 {
-			t.Fatalf("codec %d wrote past the events", codec)
+		for _, pack := range []func(dst, events []byte) ([]byte, byte){compress, compressTightly} {
+			block, codec := pack(nil, events)
+			// A sort unpacks into memory that it shares, and that has just enough room.
+			shared := bytes.Repeat([]byte{0xa5}, len(events)+64)
+			if _, ok := decompressAny(shared[:0:len(events)], block, codec, len(events)); !ok || !bytes.Equal(shared[:len(events)], events) {
+				t.Fatalf("%d bytes did not come back in place through codec %d", len(events), codec)
+			}
+			if bytes.Count(shared[len(events):], []byte{0xa5}) != 64 {
+				t.Fatalf("codec %d wrote past the events", codec)
+			}
 		}
 	})
 }
