@@ -27,7 +27,7 @@ func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark 
 	return shardInfoOf(reply.GetShard()), err
 }
 
-// UnreadBy describes each consumer group and each pool that would stop if a stream were trimmed below before. A server of 0.6.0 names none.
+// UnreadBy describes each consumer group and each pool that would stop if a stream were trimmed below before. It needs cluster version 7.
 func (a Admin) UnreadBy(ctx context.Context, shard string, before Seq) ([]string, error) {
 	if err := checkNames(shard); err != nil {
 		return nil, err
@@ -48,7 +48,8 @@ type Retention struct {
 	// under either name, a stream such as "scans-hr/7" loses only what its next rule would delete too. PutRetention refuses it.
 	Ambiguous bool
 	// MaxAge keeps an inbox's events until its pools have handled them, unless the rule is Strict. It also keeps all that came after the saved
-	// positions of the consumer groups in WaitFor. MaxBytes waits for nobody. Before cluster version 7 neither can be set, and no rule waits.
+	// positions of the consumer groups in WaitFor. MaxBytes waits for nobody, but only a Strict rule deletes a worker's latest snapshot.
+	// Before cluster version 7 neither can be set, and no rule waits.
 	Strict  bool
 	WaitFor []string
 }
@@ -56,21 +57,10 @@ type Retention struct {
 // PutRetention sets a rule, or removes it if it has neither limit. A rule may come before its streams,
 // so one that matches none is accepted, with a warning to Config.Logger.
 func (a Admin) PutRetention(ctx context.Context, r Retention) error {
-	if r.Name != "" || !r.IsPrefix {
-		if err := checkNames(r.Name); err != nil {
-			return err
-		}
-	}
-	if err := checkNames(r.WaitFor...); err != nil {
+	rule, err := r.message()
+	if err != nil {
 		return err
 	}
-	if r.MaxAge < 0 {
-		return invalid(errors.New("a retention rule's age cannot be negative"))
-	}
-	if r.Ambiguous {
-		return invalid(fmt.Errorf("the rule for %q is ambiguous: choose its name, with or without the last *, and clear Ambiguous", r.Name))
-	}
-	rule := &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes, Strict: r.Strict, WaitFor: r.WaitFor}
 	if err := a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}); err != nil {
 		return err
 	}
@@ -79,6 +69,34 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 		a.client.config.Logger.Warn("driftproof: " + warning)
 	}
 	return nil
+}
+
+// TryRetention describes each reader that a rule's age limit would pass at once, and each that the rule may pass later. It needs cluster version 7.
+func (a Admin) TryRetention(ctx context.Context, r Retention) (wouldPass, mayPass []string, _ error) {
+	rule, err := r.message()
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{Trial: rule}}}, 0)
+	return reply.GetRetention().GetWouldPass(), reply.GetRetention().GetMayPass(), err
+}
+
+func (r Retention) message() (*pb.RetentionRule, error) {
+	if r.Name != "" || !r.IsPrefix {
+		if err := checkNames(r.Name); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkNames(r.WaitFor...); err != nil {
+		return nil, err
+	}
+	if r.MaxAge < 0 {
+		return nil, invalid(errors.New("a retention rule's age cannot be negative"))
+	}
+	if r.Ambiguous {
+		return nil, invalid(fmt.Errorf("the rule for %q is ambiguous: choose its name, with or without the last *, and clear Ambiguous", r.Name))
+	}
+	return &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes, Strict: r.Strict, WaitFor: r.WaitFor}, nil
 }
 
 // Retention lists the rules.

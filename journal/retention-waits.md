@@ -35,6 +35,8 @@ The first design followed the cursors alone. But a worker's state needs the even
 | The block's cursor names its snapshot | It changes a form that four clients parse, and needs a write after each snapshot |
 | **Find the snapshots by their cursors, which already name the inbox** | Chosen. It looks at every shard, but only when the pools allow a trim, and for at most a fiftieth of the time. The clients now take a snapshot before the first event, so that there is one to find |
 
+We had overlooked that [any writer can choose such a cursor](bugs/any-writer-can-hold-retention-back-with-a-cursor.md).
+
 A Parquet export had [the same fault](bugs/export-that-cannot-write-looks-current.md), since it saved its group's position while the file was still open.
 
 ## Whom a trim has passed

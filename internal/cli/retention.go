@@ -46,8 +46,9 @@ func (c trimCmd) Run(a *app) error {
 			return fmt.Errorf("--before %d is past the end of %q, which keeps %s; to delete all of it, use --all", before, c.Shard, kept(s))
 		}
 		if !c.Force {
-			if readers, err := admin.UnreadBy(ctx, c.Shard, before); err != nil {
-				return fmt.Errorf("checking who has yet to read those events, which --force leaves out: %w", err)
+			readers, err := admin.UnreadBy(ctx, c.Shard, before)
+			if err = readersUnknown(ctx, admin, err); err != nil {
+				return err
 			} else if len(readers) > 0 {
 				return fmt.Errorf("those events are still needed by %s: wait for that, or add --force. A group then stops until `driftproof group skip --trimmed`, "+
 					"and a block until `driftproof pool seek`", strings.Join(readers, " and "))
@@ -91,7 +92,7 @@ type retentionSetCmd struct {
 	ruleName
 	MaxAge   age      `placeholder:"AGE" help:"Delete events older than this, such as 36h or 7d."`
 	MaxBytes byteSize `placeholder:"SIZE" help:"Delete the oldest events past this size, such as 10GiB."`
-	Strict   bool     `help:"Let the age limit delete an inbox's events that its pools have not handled."`
+	Strict   bool     `help:"Let the rule delete an inbox's events that its pools have not handled, and a worker's latest snapshot."`
 	WaitFor  []string `placeholder:"GROUP" sep:"none" help:"Let the age limit delete nothing that this consumer group has yet to read. May be repeated."`
 	Force    bool     `help:"Set an age limit though a reader that it does not wait for is further behind than that."`
 }
@@ -103,10 +104,16 @@ func (c retentionSetCmd) Run(a *app) error {
 	rule := driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes), Strict: c.Strict, WaitFor: c.WaitFor}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		admin := client.Admin()
-		notes, err := c.checkReaders(ctx, admin, rule)
-		if err == nil {
-			err = admin.PutRetention(ctx, rule)
+		var notes []string
+		if !c.Force {
+			passed, later, err := admin.TryRetention(ctx, rule)
+			if notes, err = later, readersUnknown(ctx, admin, err); err != nil {
+				return err
+			} else if len(passed) > 0 {
+				return fmt.Errorf("%s, so this rule could delete events that are still needed: wait, have the rule wait, or add --force", strings.Join(passed, " and "))
+			}
 		}
+		err := admin.PutRetention(ctx, rule)
 		for i := 0; i < len(notes) && err == nil; i++ {
 			notef("%s", notes[i])
 		}
@@ -114,63 +121,17 @@ func (c retentionSetCmd) Run(a *app) error {
 	})
 }
 
-// checkReaders fails if the rule would pass a reader now, and returns a note on each that it may pass later.
-func (c retentionSetCmd) checkReaders(ctx context.Context, admin driftproof.Admin, rule driftproof.Retention) (notes []string, _ error) {
-	pools, err := admin.Pools(ctx)
-	readers := c.readersAmong(pools)
-	if err != nil || len(readers) == 0 {
-		return nil, err
+// readersUnknown returns the error of a question about readers, or nil if the cluster is too old to be asked.
+func readersUnknown(ctx context.Context, admin driftproof.Admin, err error) error {
+	if err == nil || errors.Is(err, driftproof.ErrDenied) || errors.Is(err, driftproof.ErrNotFound) {
+		return err
+	} else if !errors.Is(err, driftproof.ErrInvalid) {
+		return fmt.Errorf("checking who has yet to read those events, which --force leaves out: %w", err)
+	} else if status, unknown := admin.Status(ctx); unknown != nil || status.ClusterVersion >= version.V7 {
+		return err
 	}
-	rules, err := admin.Retention(ctx)
-	if err != nil {
-		return nil, err
-	}
-	status, err := admin.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, r := range readers {
-		passes := func(rule driftproof.Retention) bool {
-			waits := slices.Contains(rule.WaitFor, r.group) || r.group == "" && !rule.Strict && status.ClusterVersion >= version.V7
-			return rule.MaxAge > 0 && !waits
-		}
-		eases := slices.ContainsFunc(rules, func(old driftproof.Retention) bool { return c.is(old) && passes(old) && old.MaxAge <= rule.MaxAge })
-		switch {
-		case passes(rule) && r.behind > rule.MaxAge && !eases && !c.Force:
-			return nil, fmt.Errorf("%s is %v behind, so this rule could delete events that it has not read: let it catch up, have the rule wait for it, or add --force", r.name, r.behind.Round(time.Second))
-		case passes(rule) && r.unknown && !eases && !c.Force:
-			return nil, fmt.Errorf("%s is behind, and its next events cannot be read just now to learn their age: try again, or add --force", r.name)
-		case passes(rule):
-			notes = append(notes, r.name+" reads these streams, and stops if it falls behind the age limit")
-		case rule.MaxBytes > 0:
-			notes = append(notes, r.name+" reads these streams, and stops if it falls behind the size limit")
-		}
-	}
-	return notes, nil
-}
-
-// reader is a consumer group, or a pool that reads an inbox.
-type reader struct {
-	name, group string
-	behind      time.Duration
-	unknown     bool // it may be further behind
-}
-
-// readersAmong returns those that the rule could stop.
-func (n ruleName) readersAmong(pools []driftproof.PoolInfo) (readers []reader) {
-	matches := func(streams string) bool {
-		return n.Prefix && prefix.Parse(n.Name).Overlaps(prefix.Parse(streams)) || prefix.Covers(prefix.Parse(streams), n.Name)
-	}
-	for _, p := range pools {
-		switch {
-		case p.State == driftproof.PoolRetired:
-		case p.Group != nil && !p.SkipsTrimmed && matches(p.Group.Prefix):
-			readers = append(readers, reader{fmt.Sprintf("the group %q", p.Name), p.Name, p.Lag, false})
-		case p.Backlog.Inbox != "" && matches(p.Backlog.Inbox+"/"):
-			readers = append(readers, reader{fmt.Sprintf("the pool %q", p.Name), "", p.Backlog.Age, p.Backlog.AgeUnknown})
-		}
-	}
-	return readers
+	notef("a cluster before version 7 cannot say whether a consumer group or a pool has yet to read those events")
+	return nil
 }
 
 type retentionRemoveCmd struct{ ruleName }

@@ -2244,7 +2244,7 @@ type DescribeRequest struct {
 	WaitMs     uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	KnownToken uint64 `protobuf:"varint,3,opt,name=known_token,json=knownToken,proto3" json:"known_token,omitempty"`
 	KnownHeld  bool   `protobuf:"varint,4,opt,name=known_held,json=knownHeld,proto3" json:"known_held,omitempty"`
-	// Without wait_ms: fills in ShardInfo.unread_by for the events below this number. A server of 0.6.0 ignores it.
+	// Without wait_ms: fills in ShardInfo.unread_by for the events below this number. It needs cluster version 7.
 	UnreadBefore  uint64 `protobuf:"varint,5,opt,name=unread_before,json=unreadBefore,proto3" json:"unread_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4672,7 +4672,7 @@ type RetentionRule struct {
 	// Only in a list. Release 0.2.0 set this rule as "scans", which may or may not have meant "scans*". In the streams
 	// that only "scans*" covers, it deletes only what their next rule would delete too. Setting it again settles that.
 	Ambiguous bool `protobuf:"varint,5,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`
-	// The age limit deletes an inbox's events even if its pools have not handled them. Every rule from before cluster version 7 does.
+	// The rule deletes an inbox's events even if its pools have not handled them, and a worker's latest snapshot. Every rule from before cluster version 7 does.
 	Strict bool `protobuf:"varint,6,opt,name=strict,proto3" json:"strict,omitempty"`
 	// The age limit deletes nothing that came after the saved positions of these consumer groups. Both fields need cluster version 7.
 	WaitFor       []string `protobuf:"bytes,7,rep,name=wait_for,json=waitFor,proto3" json:"wait_for,omitempty"`
@@ -4760,7 +4760,9 @@ func (x *RetentionRule) GetWaitFor() []string {
 }
 
 type ListRetentionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks what this rule would do to readers, in place of the list. It takes a key that may set the rule, and cluster version 7.
+	Trial         *RetentionRule `protobuf:"bytes,1,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4795,9 +4797,19 @@ func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
 	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
+func (x *ListRetentionRequest) GetTrial() *RetentionRule {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
 type ListRetentionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rules         []*RetentionRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rules []*RetentionRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	// For a trial: a clause about each reader that the age limit would pass at once, and about each that the rule may pass later.
+	WouldPass     []string `protobuf:"bytes,2,rep,name=would_pass,json=wouldPass,proto3" json:"would_pass,omitempty"`
+	MayPass       []string `protobuf:"bytes,3,rep,name=may_pass,json=mayPass,proto3" json:"may_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4835,6 +4847,20 @@ func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
 	if x != nil {
 		return x.Rules
+	}
+	return nil
+}
+
+func (x *ListRetentionResponse) GetWouldPass() []string {
+	if x != nil {
+		return x.WouldPass
+	}
+	return nil
+}
+
+func (x *ListRetentionResponse) GetMayPass() []string {
+	if x != nil {
+		return x.MayPass
 	}
 	return nil
 }
@@ -7289,10 +7315,14 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1c\n" +
 	"\tambiguous\x18\x05 \x01(\bR\tambiguous\x12\x16\n" +
 	"\x06strict\x18\x06 \x01(\bR\x06strict\x12\x19\n" +
-	"\bwait_for\x18\a \x03(\tR\awaitFor\"\x16\n" +
-	"\x14ListRetentionRequest\"K\n" +
+	"\bwait_for\x18\a \x03(\tR\awaitFor\"J\n" +
+	"\x14ListRetentionRequest\x122\n" +
+	"\x05trial\x18\x01 \x01(\v2\x1c.driftproof.v1.RetentionRuleR\x05trial\"\x85\x01\n" +
 	"\x15ListRetentionResponse\x122\n" +
-	"\x05rules\x18\x01 \x03(\v2\x1c.driftproof.v1.RetentionRuleR\x05rules\"\xca\x01\n" +
+	"\x05rules\x18\x01 \x03(\v2\x1c.driftproof.v1.RetentionRuleR\x05rules\x12\x1d\n" +
+	"\n" +
+	"would_pass\x18\x02 \x03(\tR\twouldPass\x12\x19\n" +
+	"\bmay_pass\x18\x03 \x03(\tR\amayPass\"\xca\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -7710,109 +7740,110 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	57,  // 37: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
 	59,  // 38: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
 	59,  // 39: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
-	61,  // 40: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	2,   // 41: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	65,  // 42: driftproof.v1.Key.limits:type_name -> driftproof.v1.KeyLimits
-	65,  // 43: driftproof.v1.LimitKeyRequest.limits:type_name -> driftproof.v1.KeyLimits
-	64,  // 44: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	70,  // 45: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	71,  // 46: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	59,  // 47: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	72,  // 48: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	5,   // 49: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	70,  // 50: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	6,   // 51: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	76,  // 52: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	78,  // 53: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	91,  // 54: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	91,  // 55: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
-	92,  // 56: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	51,  // 57: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	76,  // 58: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	82,  // 59: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	72,  // 60: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	85,  // 61: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	93,  // 62: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	84,  // 63: driftproof.v1.ClusterStatus.revocations:type_name -> driftproof.v1.Revocations
-	10,  // 64: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11,  // 65: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12,  // 66: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13,  // 67: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15,  // 68: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16,  // 69: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17,  // 70: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20,  // 71: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24,  // 72: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24,  // 73: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27,  // 74: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	36,  // 75: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
-	54,  // 76: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	54,  // 77: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	56,  // 78: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31,  // 79: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	34,  // 80: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	49,  // 81: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	79,  // 82: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	80,  // 83: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	38,  // 84: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	40,  // 85: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	43,  // 86: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	44,  // 87: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	45,  // 88: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	46,  // 89: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
-	47,  // 90: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	48,  // 91: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30,  // 92: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	60,  // 93: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	61,  // 94: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	62,  // 95: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	87,  // 96: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	88,  // 97: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	73,  // 98: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	75,  // 99: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	86,  // 100: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19,  // 101: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19,  // 102: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,   // 103: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19,  // 104: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19,  // 105: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19,  // 106: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19,  // 107: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22,  // 108: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25,  // 109: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25,  // 110: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29,  // 111: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	37,  // 112: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
-	55,  // 113: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	55,  // 114: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	58,  // 115: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32,  // 116: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	35,  // 117: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	52,  // 118: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	83,  // 119: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	81,  // 120: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	39,  // 121: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	52,  // 122: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	52,  // 123: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,   // 124: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,   // 125: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,   // 126: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
-	8,   // 127: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,   // 128: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,   // 129: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32,  // 130: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,   // 131: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	63,  // 132: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	89,  // 133: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	89,  // 134: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	74,  // 135: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	72,  // 136: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,   // 137: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	101, // [101:138] is the sub-list for method output_type
-	64,  // [64:101] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	61,  // 40: driftproof.v1.ListRetentionRequest.trial:type_name -> driftproof.v1.RetentionRule
+	61,  // 41: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	2,   // 42: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	65,  // 43: driftproof.v1.Key.limits:type_name -> driftproof.v1.KeyLimits
+	65,  // 44: driftproof.v1.LimitKeyRequest.limits:type_name -> driftproof.v1.KeyLimits
+	64,  // 45: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	70,  // 46: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	71,  // 47: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	59,  // 48: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	72,  // 49: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	5,   // 50: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	70,  // 51: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	6,   // 52: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	76,  // 53: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	78,  // 54: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	91,  // 55: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	91,  // 56: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
+	92,  // 57: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	51,  // 58: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	76,  // 59: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	82,  // 60: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	72,  // 61: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	85,  // 62: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	93,  // 63: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	84,  // 64: driftproof.v1.ClusterStatus.revocations:type_name -> driftproof.v1.Revocations
+	10,  // 65: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11,  // 66: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12,  // 67: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13,  // 68: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15,  // 69: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16,  // 70: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17,  // 71: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20,  // 72: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24,  // 73: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24,  // 74: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27,  // 75: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	36,  // 76: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
+	54,  // 77: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	54,  // 78: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	56,  // 79: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31,  // 80: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	34,  // 81: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	49,  // 82: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	79,  // 83: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	80,  // 84: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	38,  // 85: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	40,  // 86: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	43,  // 87: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	44,  // 88: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	45,  // 89: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	46,  // 90: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	47,  // 91: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	48,  // 92: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30,  // 93: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	60,  // 94: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	61,  // 95: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	62,  // 96: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	87,  // 97: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	88,  // 98: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	73,  // 99: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	75,  // 100: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	86,  // 101: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19,  // 102: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19,  // 103: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,   // 104: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19,  // 105: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19,  // 106: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19,  // 107: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19,  // 108: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22,  // 109: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25,  // 110: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25,  // 111: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29,  // 112: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	37,  // 113: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
+	55,  // 114: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	55,  // 115: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	58,  // 116: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32,  // 117: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	35,  // 118: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	52,  // 119: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	83,  // 120: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	81,  // 121: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	39,  // 122: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	52,  // 123: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	52,  // 124: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,   // 125: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,   // 126: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,   // 127: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,   // 128: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,   // 129: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,   // 130: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32,  // 131: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,   // 132: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	63,  // 133: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	89,  // 134: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	89,  // 135: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	74,  // 136: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	72,  // 137: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,   // 138: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	102, // [102:139] is the sub-list for method output_type
+	65,  // [65:102] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }

@@ -477,6 +477,9 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [Unfinished snapshots pushed the only whole one past its size limit](unfinished-snapshots-push-out-the-whole-one.md)
 - [A Parquet export that could write no file looked current](export-that-cannot-write-looks-current.md)
 - [After a seek of all its blocks, a pool no longer counted as its inbox's reader](seek-makes-a-pool-forget-its-inbox.md)
+- [Any writer could hold another tenant's retention back with a cursor](any-writer-can-hold-retention-back-with-a-cursor.md)
+- [`retention set` missed readers that `trim` found](retention-set-misses-readers-that-trim-finds.md)
+- [A position from before the upgrade let a rule pass its group](position-from-before-the-upgrade-lets-a-rule-pass-its-group.md)
 - [A position's time ran ahead with several sets](position-is-ahead-of-its-time-with-several-sets.md)
 - [A snapshot in an accepted loss stopped its block in silence](snapshot-in-a-gap-stops-its-block-in-silence.md)
 - [An HTTP producer with no mark passed a recovery](http-producer-with-no-mark-passes-a-recovery.md)

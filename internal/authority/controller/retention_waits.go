@@ -53,11 +53,11 @@ func (s *sweep) checkGroupsAhead() error {
 	return nil
 }
 
-// spareSnapshots keeps the latest whole snapshot of each worker's state. Unfinished ones could push it past any size limit.
+// spareSnapshots keeps the latest whole snapshot of each worker's state from all but strict rules. Unfinished ones could push it past any size limit.
 func spareSnapshots(m *state.Machine, due *pb.TrimMany) {
 	due.Before = slices.Clone(due.Before)
 	for i, id := range due.ShardIds {
-		if latest, of := m.LatestSnapshot(wire.ShardID(id)); of != "" {
+		if latest, of := m.LatestSnapshot(wire.ShardID(id)); of != "" && !m.Retention(wire.ShardID(id)).GetStrict() {
 			due.Before[i] = min(due.Before[i], latest.First)
 		}
 	}

@@ -91,6 +91,16 @@ func StatesNeeds(view Viewer, name string) (needs []Need, err error) {
 	return needs, err
 }
 
+// inboxNeeds returns those of all of an inbox's readers.
+func inboxNeeds(view Viewer, name string) ([]Need, error) {
+	pools, err := PoolsNeeds(view, name)
+	if err != nil {
+		return nil, err
+	}
+	states, err := StatesNeeds(view, name)
+	return append(pools, states...), err
+}
+
 // withSnapshot notes one block's. A block that has none needs its whole partition.
 func withSnapshot(needs []Need, m *state.Machine, inboxName, stream string, at inbox.Cursor) []Need {
 	slash := strings.LastIndexByte(stream, '/')
@@ -119,7 +129,18 @@ func GroupReached(view Viewer, name string) (time.Duration, error) {
 		p := g.position(share)
 		least = min(least, p.oldestMilli())
 	}
-	return time.Duration(least) * time.Millisecond, nil
+	return trusted(view, time.Duration(least)*time.Millisecond)
+}
+
+// trusted returns a position's time, or zero if it may be too late.
+func trusted(view Viewer, reached time.Duration) (time.Duration, error) {
+	_, err := view(func(m *state.Machine) error {
+		if !m.TrustsPositionTime(reached) {
+			reached = 0
+		}
+		return nil
+	})
+	return reached, err
 }
 
 // savedGroup is a copy of a group and of its shares' cursors. It has none of those if the group is gone.
@@ -168,7 +189,7 @@ func (a Call) unreadBy(info *pb.ShardInfo, before wire.Seq) (described []string,
 			groups, _ = m.Readers()
 			groups = slices.DeleteFunc(groups, func(name string) bool {
 				g := m.GroupNamed(name)
-				return g.SkipsTrim(math.MaxUint64) || !prefix.Covers(prefix.Parse(g.Prefix), info.GetShard())
+				return g.SkipsEveryTrim() || !prefix.Covers(prefix.Parse(g.Prefix), info.GetShard())
 			})
 		}
 		return nil
@@ -180,27 +201,30 @@ func (a Call) unreadBy(info *pb.ShardInfo, before wire.Seq) (described []string,
 	if snapshot {
 		readers = append(readers, Reader{AState, info.GetShard()})
 	}
-	for _, needsOf := range []func(Viewer, string) ([]Need, error){PoolsNeeds, StatesNeeds} {
-		var needs []Need
-		if inboxName != "" && err == nil {
-			needs, err = needsOf(a.server.View, inboxName)
-		}
-		for _, need := range needs {
-			if need.From[partition] < before {
-				readers = append(readers, need.Reader)
-			}
+	var needs []Need
+	if inboxName != "" && err == nil {
+		needs, err = inboxNeeds(a.server.View, inboxName)
+	}
+	for _, need := range needs {
+		if need.From[partition] < before {
+			readers = append(readers, need.Reader)
 		}
 	}
+	for _, r := range readers {
+		described = append(described, a.describe(r))
+	}
+	return slices.Compact(described), err
+}
+
+// describe names a reader only to a key that reaches it.
+func (a Call) describe(r Reader) string {
+	text := "a reader that this key does not reach"
 	a.server.Peek(func(m *state.Machine) {
-		for _, r := range readers {
-			if reachOf(a.key)(m, r.Name) {
-				described = append(described, r.String())
-			} else {
-				described = append(described, "a reader that this key does not reach")
-			}
+		if reachOf(a.key)(m, r.Name) {
+			text = r.String()
 		}
 	})
-	return slices.Compact(described), err
+	return text
 }
 
 // groupsBefore returns those of some groups that have not saved a position past a stream's events below a number.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -24,11 +25,12 @@ func (r *Readers) Passed() *Passed { return &Passed{readers: r} }
 // Look describes them. It finds a group only at its second look, and leaves out one whose events cannot be read just now.
 func (p *Passed) Look(ctx context.Context) (notes []Note) {
 	r := p.readers
-	var groups, pools []string
+	var groups, pools, inboxes []string
 	var lastTrim uint64
 	_, _ = r.server.View(func(m *state.Machine) error {
 		if lastTrim = m.LastTrim(); lastTrim > 0 {
 			groups, pools = m.Readers()
+			inboxes = m.Inboxes()
 		}
 		return nil
 	})
@@ -37,6 +39,9 @@ func (p *Passed) Look(ctx context.Context) (notes []Note) {
 		if totalOf(backlogs).GetTrimmed() > 0 {
 			notes = append(notes, Note{name, fmt.Sprintf("Events were trimmed before %v had handled them, so it has stopped: see `driftproof pool blocks`", Reader{APool, name})})
 		}
+	}
+	for _, name := range inboxes {
+		notes = append(notes, r.passedStates(name)...)
 	}
 	stood := map[string][]place{}
 	for _, name := range groups {
@@ -54,6 +59,25 @@ func (p *Passed) Look(ctx context.Context) (notes []Note) {
 		}
 	}
 	p.stood = stood
+	return notes
+}
+
+// passedStates describes the workers' states that an inbox no longer has the events for.
+func (r *Readers) passedStates(inbox string) (notes []Note) {
+	var partitions []state.Partition // from before the snapshots are looked at, since a trim follows each of those
+	r.server.Peek(func(m *state.Machine) { partitions = m.Partitions(inbox) })
+	if !slices.ContainsFunc(partitions, func(p state.Partition) bool { return p.First > 1 }) {
+		return nil
+	}
+	needs, _ := StatesNeeds(r.server.View, inbox)
+	for _, need := range needs {
+		for i := range min(len(partitions), len(need.From)) {
+			if max(need.From[i], 1) < partitions[i].First {
+				notes = append(notes, Note{need.Name, fmt.Sprintf("Events were trimmed before %v had a snapshot of them, so block %d stops when it next changes hands", need.Reader, i)})
+				break
+			}
+		}
+	}
 	return notes
 }
 

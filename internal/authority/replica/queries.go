@@ -200,6 +200,10 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		return call.Settle(body.Settle)
 	case *pb.Request_Describe:
 		return call.Describe(req)
+	case *pb.Request_ListRetention:
+		if rule := body.ListRetention.GetTrial(); rule != nil {
+			return call.TryRule(rule)
+		}
 	case *pb.Request_ResizeGroup:
 		return &pb.Response{}, a.resizeGroup(req)
 	case *pb.Request_ListPools:

@@ -1,9 +1,12 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -60,11 +63,22 @@ func (ld *loader) readSoughtInboxes() {
 }
 
 // LatestSnapshot returns what a stream's cursor says, if the stream has the snapshots of the state of a worker that reads an inbox.
-func (m *Machine) LatestSnapshot(id wire.ShardID) (s inbox.Snapshot, ofInbox string) {
-	if s, ok := inbox.ParseSnapshotCursor(m.Cursor(id)); ok {
-		return s, m.inboxSummed(s.At.Sum())
+// Any writer can give a cursor that form. So it counts only if every key that can write the stream also reaches the inbox.
+func (m *Machine) LatestSnapshot(id wire.ShardID) (_ inbox.Snapshot, ofInbox string) {
+	s, ok := inbox.ParseSnapshotCursor(m.Cursor(id))
+	if !ok {
+		return s, ""
+	}
+	if name := m.inboxSummed(s.At.Sum()); name != "" && m.writersReach(m.AppendName(nil, id), name+"/") {
+		return s, name
 	}
 	return s, ""
+}
+
+func (kr *keyring) writersReach(stream []byte, other string) bool {
+	return !slices.ContainsFunc(kr.keys, func(k *pb.Key) bool {
+		return !isRevoked(k) && k.GetRole() >= pb.Role_ROLE_WRITE && prefix.Covers(reachOf(k), stream) && !prefix.Covers(reachOf(k), other)
+	})
 }
 
 // Inboxes returns their names.

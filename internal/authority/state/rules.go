@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,8 @@ type ruleBook struct {
 	rules []*pb.RetentionRule // sorted by compareRules; the messages are immutable
 	// rulesVersion changes whenever the rules do.
 	rulesVersion uint64
+	// waitingSince is the service time at which the cluster reached version 7.
+	waitingSince time.Duration
 }
 
 // Rules returns the retention rules, which the caller must not change, and their version for a TrimMany.

@@ -1,12 +1,16 @@
 package state
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // An age limit waits for readers. The leader works out how far they have come, and apply only makes sure that
@@ -15,11 +19,12 @@ import (
 // Each rule that names groups has a sweep of its own for each set.
 const maxWaitingRules, maxAwaitedGroups = 32, 16
 
-// keepRulesStrict lets the rules of an earlier version keep their meaning in a later one.
-func (m *Machine) keepRulesStrict(to uint8) {
+// beginWaiting lets the rules of an earlier version keep their meaning in a later one.
+func (m *Machine) beginWaiting(to uint8) {
 	if m.has(waitingRules) || applyRule(to) < waitingRules {
 		return
 	}
+	m.waitingSince = m.ServiceTime()
 	for i, r := range m.rules {
 		if r.GetMaxAgeMs() > 0 {
 			m.rules[i] = proto.CloneOf(r)
@@ -27,6 +32,18 @@ func (m *Machine) keepRulesStrict(to uint8) {
 		}
 	}
 }
+
+// TrustsPositionTime reports whether a feed whose position has that service time has had all earlier events. Before version 7 the time
+// could run ahead of them, though not ahead of the cluster's, and later positions carry it on until they have passed it.
+func (rb *ruleBook) TrustsPositionTime(t time.Duration) bool {
+	return rb.waitingSince == 0 || t > rb.waitingSince
+}
+
+func (m *Machine) appendWaitingSince(b []byte) []byte {
+	return varint.Append(b, uint64(m.waitingSince))
+}
+
+func (ld *loader) readWaitingSince() { ld.waitingSince = time.Duration(ld.from.upTo(math.MaxInt64)) }
 
 // WaitsForPools reports whether a rule's age limit keeps an inbox's events until they have been handled.
 func (m *Machine) WaitsForPools(r *pb.RetentionRule) bool {
@@ -65,6 +82,19 @@ func (m *Machine) checkWaiting(key uint64, rule *pb.RetentionRule) error {
 	}
 	return nil
 }
+
+// RuleReplacedBy returns the one that a rule would replace, or nil. It fails unless the key may set that rule.
+func (m *Machine) RuleReplacedBy(key uint64, rule *pb.RetentionRule) (*pb.RetentionRule, error) {
+	if err := cmp.Or(m.checkRule(key, rule), m.checkWaiting(key, rule)); err != nil {
+		return nil, err
+	} else if i, found := slices.BinarySearchFunc(m.rules, rule, compareRules); found {
+		return m.rules[i], nil
+	}
+	return nil, nil
+}
+
+// SkipsEveryTrim reports whether no trim stops the group.
+func (g *Group) SkipsEveryTrim() bool { return g.trimsSkipped == everyTrim }
 
 // outdateTrims has the trims refused that are on their way, since a seek may have put a reader before them.
 func (m *Machine) outdateTrims() {

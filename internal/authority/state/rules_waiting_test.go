@@ -2,8 +2,10 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -84,6 +86,24 @@ func TestAPoolStillReadsItsInboxAfterASeek(t *testing.T) {
 		r.must(&pb.SeekRequest{Name: "p/block/0", To: &pb.SeekRequest_Cursor{Cursor: []byte(step.cursor)}})
 		if r.m = reload(t, snapshotOf(r.m)); r.m.InboxReadBy("p") != step.reads {
 			t.Errorf("at the cursor %q, the pool reads %q", step.cursor, r.m.InboxReadBy("p"))
+		}
+	}
+}
+
+func TestAPositionsTimeIsTrustedOnlyPastTheUpgrade(t *testing.T) {
+	for name, raise := range map[string]func(*rig){
+		"upgrade": func(r *rig) { r.m.setVersion(&pb.ClusterVersion{Version: version.V7}) },
+		"restore": func(r *rig) { r.m.BeginAt(version.V7) },
+	} {
+		r := newRig(t)
+		r.m.BeginAt(version.V6)
+		r.apply(wire.TickEntry(wire.TickCap))
+		raised := r.m.ServiceTime()
+		raise(r)
+		r.apply(wire.TickEntry(wire.TickCap))
+		r.m = reload(t, snapshotOf(r.m))
+		if r.m.TrustsPositionTime(raised/2) || r.m.TrustsPositionTime(raised) || !r.m.TrustsPositionTime(raised+time.Millisecond) {
+			t.Errorf("%s at %v: the times after %v are trusted", name, raised, r.m.waitingSince)
 		}
 	}
 }

@@ -26,6 +26,7 @@ var sections = []struct {
 	{version.V7, (*Machine).appendLastPublishes, (*loader).readLastPublishes},
 	{version.V7, (*Machine).appendRefiling, (*loader).readRefiling},
 	{version.V7, (*Machine).appendSoughtInboxes, (*loader).readSoughtInboxes},
+	{version.V7, (*Machine).appendWaitingSince, (*loader).readWaitingSince},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

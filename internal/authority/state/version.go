@@ -13,7 +13,7 @@ func (m *Machine) Version() uint8 { return m.version }
 // BeginAt gives the first state of a new or restored cluster its version, so that its log has no entry under earlier rules.
 func (m *Machine) BeginAt(v uint8) {
 	m.doubtUnsummed(v)
-	m.keepRulesStrict(v)
+	m.beginWaiting(v)
 	m.version = max(m.version, v)
 }
 
@@ -33,7 +33,7 @@ func (m *Machine) setVersion(to *pb.ClusterVersion) {
 	if v := wire.ClusterVersion(to.GetVersion()); v > m.version {
 		m.beginNotingFormer(v)
 		m.doubtUnsummed(v)
-		m.keepRulesStrict(v)
+		m.beginWaiting(v)
 		m.version, m.out.Raised = v, to
 	}
 }

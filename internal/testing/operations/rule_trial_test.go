@@ -1,0 +1,83 @@
+package operations
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+// withHandledInbox starts a cluster whose pool "p" has handled all 30 events of the inbox "in".
+func withHandledInbox(t *testing.T) (cluster, *driftproof.Client) {
+	c := start(t, local.Config{Servers: 1, Secure: true})
+	client := c.client()
+	check(t, client.Admin().PutInbox(deadline(t), driftproof.Inbox{Name: "in", Partitions: 1}))
+	check(t, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "p", Shards: 2, Partitions: 1, StartPaused: true}))
+	publish := c.command("publish", "in", "--subject", "parcel")
+	publish.Stdin = strings.NewReader(strings.Repeat("scan\n", 30))
+	succeeds(t, publish)
+	block, err := client.AcquireBlock(deadline(t), "p", 0)
+	check(t, err)
+	check(t, block.Append([]byte("30"+inbox.SuffixOf("in")), driftproof.Item{Shard: block.First(), Data: []byte("handled")}))
+	check(t, block.Release(deadline(t)))
+	return c, client
+}
+
+// snapshotAtStart gives a stream two events, and the cursor of a snapshot from before the first event of "in".
+func snapshotAtStart(t *testing.T, client *driftproof.Client, stream string) {
+	l, err := client.Acquire(deadline(t), stream)
+	check(t, err)
+	_, err = l.Append([]byte("1 2 0"+inbox.SuffixOf("in")), []byte("a part"), []byte("another"))
+	check(t, err)
+	check(t, l.Release(deadline(t)))
+}
+
+func awaitEmpty(t *testing.T, client *driftproof.Client, stream string) {
+	t.Helper()
+	eventually(t, func() error {
+		if info, err := client.Describe(deadline(t), stream); err != nil || info.First != info.Next {
+			return fmt.Errorf("%s begins at %d: %w", stream, info.First, err)
+		}
+		return nil
+	})
+}
+
+func TestACursorThatAnotherTenantCanWriteHoldsNoRuleBack(t *testing.T) {
+	t.Parallel()
+	c, client := withHandledInbox(t)
+	config := c.config()
+	config.Key = c.newKey(driftproof.RoleWrite, "tenant/")
+	snapshotAtStart(t, dial(t, config), "tenant/x/0")
+	check(t, client.Admin().PutRetention(deadline(t), driftproof.Retention{IsPrefix: true, MaxAge: time.Millisecond}))
+	awaitEmpty(t, client, "in/0")
+	awaitEmpty(t, client, "tenant/x/0")
+}
+
+func TestAStrictRuleAsksBeforeItPassesAStateAndSparesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c, client := withHandledInbox(t)
+	snapshotAtStart(t, client, "state/0")
+	strict := strings.Fields("retention set in/ --prefix --max-age 1ms --strict")
+	fails(t, c.command(strict...), `the workers' state in "state"`, "--force")
+	succeeds(t, c.command(append(strict, "--force")...))
+	eventually(t, func() error {
+		return contains(succeeds(t, c.command("status")), `trimmed before the workers' state in "state"`)
+	})
+	succeeds(t, c.command("retention", "set", "state/", "--prefix", "--max-age", "1ms", "--strict"))
+	awaitEmpty(t, client, "state/0")
+}
+
+func TestARuleAsksBeforeItPassesAGroupThatItsKeyDoesNotReach(t *testing.T) {
+	t.Parallel()
+	c, _ := withHandledInbox(t)
+	succeeds(t, c.command("group", "create", "billing", "--prefix", "p/", "--shares", "1"))
+	env := append(c.env(), "DRIFTPROOF_KEY="+c.newKey(driftproof.RoleAdmin, "p/"))
+	fails(t, command(env, "retention", "set", "p/", "--prefix", "--max-age", "1ms"), "a reader that this key does not reach", "--force")
+	if out, err := command(env, "retention", "set", "in/", "--prefix", "--max-age", "1ms", "--strict").CombinedOutput(); err == nil || strings.Contains(string(out), "behind") {
+		t.Errorf("a rule beyond the key's reach gave %v: %s", err, out)
+	}
+}
