@@ -60,7 +60,7 @@ seconds of an idle one's. So in a crowd the first probe now waits for as long as
 | **All** | 32,000 | 21 of 21, and after the third try's change 14 of 15, with one handover and no suspension |
 | **All** | 34,000 | 9 of 12 |
 
-The usual gap is an average with a weight of a quarter. With an eighth, a worker that had just turned busy still counted as idle, and waited 0.89 s at a silent gateway. With a half, one run of 21 collapsed.
+The three rows that begin with "All but" or "All of" had an earlier form of the later probe, which began at half of the usual gap. The usual gap is an average with a weight of a quarter. With an eighth, a worker that had just turned busy still counted as idle, and waited 0.89 s at a silent gateway. With a half, one run of 21 collapsed.
 
 We then took rules out one at a time, at 34,000. Without the doubling of the trickle 9 of 12 passed as before, so it went. Without the longer patience of a client that has little to spare 6 passed, and without the
 drain of slow answers 8, with four times the suspensions. Four more were each needed by a test.
@@ -88,6 +88,6 @@ Part of that gain is that the fleet's first standbys are made before the run's f
 
 ## Still missed
 
-- **Goodput** is 53% of the best from 2 to 5 s after a jump from nothing to capacity, while doors work off small packets and 800 handshakes. Later steps give 88 to 96%, and single seconds waver by a fifth.
-- **40,000 workers start in 12.3 to 12.7 s** on eight cores. We changed nothing there.
+- **Goodput** is 107,000 to 132,000 events a second from 2 to 5 s after a jump from nothing to a capacity of 250,000, while doors work off small packets and 800 handshakes. Later steps give 209,000 to 269,000, and single seconds waver by a fifth.
+- **40,000 workers start in 12.3 to 12.7 s** on eight cores. Two bulletins, a handshake and a session cost the nodes about 1.9 ms, which alone is 9.5 s of those cores, so only a cheaper start can meet 10 s.
 - **A fleet that doubles** still suspends those that were there. [Admission](admission.md#what-is-not-solved-the-newcomers-own-cost) says why.

@@ -62,6 +62,20 @@ starved the whole process's sockets, and with no Go timer set, its own renewals 
 
 What is left of a worker's profile: 40% in Go's scheduler, 12% in its monitor thread, 11% encrypting and sending, and 12% receiving and waking the caller. All of it runs on cold caches.
 
+### Beside a bare datagram
+
+With datagrams in place, we asked whether a worker could cost 1.3 times less. These are runs of `bench/fleet` in turn, with 100 workers of a dozen events a second, on three busy cores. For the floor, an append
+only wrote one plain datagram, and waited for a reader to hand over its echo 3 ms later.
+
+| An append | µs for an event | Wake-ups |
+| --- | --- | --- |
+| Does nothing | 141 and 176 | 5.0 |
+| Is a bare datagram | 216 and 274 | 7.8 |
+| Is the product's | 236, 260 and 294 | 7.8 to 7.9 |
+
+So the client is within the noise of its floor, and 1.3 times less would be below that. In its profile, over half is Go's scheduler. Setting and stopping the watch's timer takes 7%,
+and handling the answer as much. We changed nothing.
+
 ## A hot shard's backlog
 
 500,000 events behind and 50,000 more each second, one worker, on a busy machine where a commit took 8 ms:

@@ -709,6 +709,7 @@ Nobody but their author has checked these yet.
 | `TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards` | It demands 13 s and no election, with five seeds. The expected failure that searched 30 seeds for a miss is gone |
 | `TestOneCoreCarries24000WorkersThroughAGatewaysDeath`, and the expected failure with 32,000 | One ordinary test with 32,000 workers and the same five seeds |
 | The two `TestKnownBugACrowd...` in `driver`, and `TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP` | Ordinary tests with the same faults and bounds |
+| The trial `silent-gateway-is-left-late-after-a-slow-answer` | It no longer failed, since a busy client now leaves in 0.5 s. Its client appends twice a second in place of 20 times, and shows what is left of the fault |
 
 ## One harness for the known issues
 

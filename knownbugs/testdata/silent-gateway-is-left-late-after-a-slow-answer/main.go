@@ -20,9 +20,9 @@ func main() {
 		must(lease.Append(nil, []byte("event")))
 		return time.Since(began).Round(time.Millisecond)
 	}
-	for range 50 {
+	for range 12 { // a busier client is spared
 		timed()
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 	}
 	if !control {
 		first := leader()
