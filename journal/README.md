@@ -179,6 +179,7 @@ The last column marks each entry whose design has been replaced since.
 | [typescript-client](typescript-client.md) | The TypeScript client | |
 | [java-client](java-client.md) | The Java client: its transport, its threads, and takeover without `flock` | |
 | [java-frames](java-frames.md) | Java sends appends and renewals as frames, and over gRPC while it cannot. What each language costs a door | |
+| [java-datagrams](java-datagrams.md) | Java sends small appends as datagrams, with one rule for trouble. Its clients share threads. What each language costs a door now | |
 | [frames-in-python-and-typescript](frames-in-python-and-typescript.md) | Python and TypeScript send frames too, and a Python flood gathers for longer | |
 | [handlers-take-turns](handlers-take-turns.md) | Keeping busy handlers from starving renewals, in four runtimes | |
 | [broken-clients](broken-clients.md) | What a client does when one of its threads or tasks fails | |

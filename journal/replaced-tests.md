@@ -719,3 +719,12 @@ No trial's limits, load or expected verdict changed. Nobody else has checked the
 | --- | --- |
 | The six Python trials with TLS | They use `secured.py`. Their nodes have no clock file, which none of them set. The stale read's trim is given by the command line, and not over HTTP, and its read has a new connection |
 | The Go trials whose nodes have network namespaces | Their packets are routed, where they crossed a bridge |
+
+## Dials after a late handshake
+
+Nobody but the author of the change has checked it.
+
+| Test | Now |
+| --- | --- |
+| The conformance rule `ReconnectingIsPaced` | Its case and its limit are the same. Two more clients run beside it, except for Go, whose doors hang up later or sooner. The test's network now reads the first byte of a connection that it will drop |
+| `TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox` | Its steps are unchanged, and are in two functions that Java's test shares |
