@@ -202,9 +202,10 @@ func TestTheStatusNamesWhomRetentionWaitsForAndHasPassed(t *testing.T) {
 		for _, name := range []string{"in/", "out/"} {
 			w.must(l.c.Admin().PutRetention(ctx, driftproof.Retention{Name: name, IsPrefix: true, MaxAge: time.Millisecond, Strict: true}), "setting a strict rule")
 		}
-		l.awaitNotes(`before the pool "out" had handled`, `before the group "sink" had read`)
+		const passedState = `before the workers' state in "state" had a snapshot`
+		l.awaitNotes(`before the pool "out" had handled`, passedState, `before the group "sink" had read`)
 		w.must(l.c.Admin().SkipTrimmed(ctx, "sink", false), "skipping")
-		l.awaitNotes(`before the pool "out" had handled`)
+		l.awaitNotes(`before the pool "out" had handled`, passedState)
 	})
 }
 
