@@ -138,6 +138,9 @@ func (s *Session) retryAfter() time.Duration {
 	if crowd || !expiring || c.hasWorkingWay() {
 		retry = c.doors.Stretch(retry)
 	}
+	if left > 0 { // however slow the answers are, some tries may be lost
+		retry = min(retry, max(left/2, s.duration/retryShare/2))
+	}
 	return min(retry, s.renewalGap(), longestRenewalGap)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // appendFor has an append stored in each 50 ms, and returns the way of each renewal: c for the connection, a for the path with
@@ -182,4 +183,21 @@ func TestACrowdsThirdTryTakesTheConnection(t *testing.T) {
 		}
 	}
 	h.want("no suspension, and few copies", h.count(Suspended) == 0 && copies <= 8, h.count(Suspended), copies)
+}
+
+// Slow answers put the tries far apart, and a door that is starved enough to give them also drops packets.
+func TestACrowdThatHasHadSlowAnswersGetsOverThreeLostTries(t *testing.T) {
+	h, _ := withPath(t)
+	h.core.doors.SetCrowd(true)
+	var tries []clock.Instant
+	h.core.UseDatagrams(func(*pb.RenewRequest, int) {})
+	h.reply(h.nextRenewal(), testHold)
+	s, ends := h.core.sessions[0], h.core.now.Add(testLease*11/10)
+	for number := s.LastRenewal(); h.core.now < ends; number = s.LastRenewal() {
+		h.core.doors.LateTimer(testLease / 10)
+		if h.passAnswering(testLease/100, func() { h.tell(nil) }); s.LastRenewal() > number {
+			tries = append(tries, h.core.now)
+		}
+	}
+	h.want("five tries before the service ends the session, and not many more", len(tries) >= 5 && len(tries) <= 7, tries, ends)
 }
