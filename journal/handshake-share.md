@@ -35,3 +35,17 @@ Two things bound it now.
 
 In the simulation, on eight cores of nodes, the same fleet takes 12.4 s, where it took 63 to 69. There all workers come in the same instant, the listen queues overflow, and bulletins take a third of the CPU. A cheaper
 way to accept a connection that only asks for one is the next thing to try.
+
+## Dealing sooner
+
+We sampled each role's CPU twice a second at full size. Connecting filled the machine until 6.7 s, and it then idled for a second, until the wait for the first deal ran out. The deal took 2.3 to 3 s with half of the cores idle, and was slowest at its start.
+
+| Change | Why | All shards are held after, s |
+| --- | --- | --- |
+| None | | 9.8, 9.9 |
+| The bound of 7 s is shorter by the time that the deal should take, and the leader no longer builds 33 changes only to find that there are more | The deal begins while the last workers join. A fleet that needs 6.5 s to join then takes under a tenth more grants | 9.8, 10.2 |
+| The same, with that day's changes to the client, in turn with the next row | | 14.0, 10.8, 8.9 |
+| Up to 64 changes are told without a reader's turn, in place of 32 | Each worker's 50 grants took one of four turns, and each turn waited for apply's lock. So hardly any were fetched until the deal was over | 14.3, 11.2, 7.8 |
+
+The first change gained nothing by itself, since fetching was the limit. The last two rows are too noisy to show a gain: the first pair met a VM whose memory was untouched, and the second run had 18% of steal.
+Only the last pair was on a warm and quiet machine. On six cores, where CPU is the limit, the two did not differ. Connecting has no one large cost: in the workers a quarter is the TLS handshake, and nearly another the bulletins.

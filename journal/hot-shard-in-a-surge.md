@@ -37,3 +37,14 @@ A larger budget would have needed no rule, but it doubles a door's memory and fa
 A first version let a large sender's credit cover its whole round trip. That would also have covered a queue on its own link, and let that grow without bound. It covers only the time behind the door.
 
 `TestAHotShardKeepsItsShareOfDoorsThatACrowdOverloads` is the model's second column.
+
+## At full size
+
+These are single runs of `surge` with TLS, on hosts that were not alike. The last also has a smaller limit on [the writes that go to the record](one-sync-for-each-commit.md), and other changes to the client.
+
+| | Before | Before | After |
+| --- | --- | --- | --- |
+| Steal, % | 15.7 | 10.8 | 3.5 |
+| The median wait, s | 2.8 | 4.6 | 2.1 |
+| The hot shards' median and longest, s | 17, 34 | 25, 35 | 1.5, 8.8 |
+| The backlog is gone, s after the surge | 38 | 30 | 10 |

@@ -41,3 +41,33 @@ Those were without TLS, and we did not note whether these were, so the manual ke
 | | All leases held after, s | 40, 20, 18 | | |
 
 No run of `surge` lost a lease or had an election.
+
+## Every storm, with TLS
+
+These came later, in three sittings, with no earlier commit beside them. A is f9a7e83f. B also has the [first deal in time](../handshake-share.md#dealing-sooner) and a first schedule for renewals. Both printed traces.
+C is cff8dbc0, with [a share for the hot shard](../hot-shard-in-a-surge.md). No run broke a guarantee or left an event unconfirmed. One more run of `thousand-nodes` at A gave no report in 300 s, on a host that took over a quarter of the cores.
+
+| Scenario | Commit | Steal, % | Result |
+| --- | --- | --- | --- |
+| `thousand-nodes` | A, B, C | 0.4, 1.2, 3.2 | 0, 0 and [105](../bugs/full-machine-loses-healthy-leases-under-mixed-faults.md) healthy leases lost. The longest takeover is 16.6, 14.0 and 17.5 s |
+| `surge` | A, B, C | 15.7, 10.8, 3.5 | Calm after 40 (never), 31 and 38 s. At C the backlog was gone within 10 s, and the p99 then stayed under 45 ms for 22 s. A second with 114 ms near the end, after the host had begun to take cores, makes it 38 |
+| `cold-start` | A, B | 22.8, 0.1 | All held after 9.8 s in both, and taken over within 16.6 and 11.9 s. A missed the last p99, with 99 ms, and B met every bound |
+| `doors-fail` | A | 0.0 | The p99 is 57 ms, and the longest wait 0.82 s |
+| `zone-returns` | A, B | 0.1, 2.2 | Healthy workers wait up to 7.0 and 8.7 s. At B, 29 were suspended for up to 3.5 s. Takeovers take 11.6 and 11.9 s |
+| `leader-dies` | B | 0.1 | The longest wait is 0.41 s. All leases were held after 10.2 s |
+| `overload` | B | 0.0 | It confirms 61% of its peak of 2.0 million events/s, against a bound of 80 |
+| `region-dies` | C | 1.1 | Healthy workers wait 133 ms at the median, and 0.98 s at most. Takeovers take 12.0 s |
+| `doors-short` | C | 0.0 | The longest wait is 1.7 s |
+| `triple` | C | 0.1 | The p99 is 13.5 ms, against a bound of 10 |
+
+**At B, `overload`, `zone-returns` and `surge` seem to have met the disk.** In each, the rate fell by half or more for about 10 s, with 8 to 25 cores idle. The doors had all that they may have in flight, or a queue of over a second,
+and the one disk of all servers took only 400 to 650 MB/s, where it had taken 1,500 in `overload`. [The host is known to do that](disk-limit.md) after some tens of GB. We did not prove it with a disk for each server.
+
+We suspected four other causes, and found none. No merge is due in so short a run. Sealing was at most 6 windows behind in `zone-returns`, too few for the brake. On a smaller copy of that, apply took 6% of the servers' time while the pool rebalanced.
+And with a mock of a shared disk that pauses for 150 ms in every 400, the leader still kept 2.5 to 5 MiB in its log.
+
+The servers wrote 250 bytes each for an event while their records took the log's entries, and 160 once writes were too large for that. That limit is now 128 KiB, where it was 1 MiB. We have not measured what that gains by itself.
+
+**The feed in `zone-returns` cannot meet its bound of 5 s.** Its lag counts from when an event was due, and 7% of the events wait for a takeover of up to 11 s. We left the bound as it is.
+
+**The grace period now costs a site's restart nothing that shows.** In `cold-start` all 40,000 workers are killed and start again 2 s later. Their shards were held again within 11.9 s, where the sessions alone last 11.25 s.
