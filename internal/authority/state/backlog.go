@@ -19,13 +19,24 @@ func (m *Machine) InboxReadBy(pool string) string {
 		return ""
 	}
 	for block := range min(p.inner.size, maxBlock) {
-		if c, _ := inbox.ParseCursor(m.Cursor(p.inner.id(block))); c.Names() {
-			if name := m.inboxSummed(c.Sum()); name != "" {
-				return name
-			}
+		if name := m.inboxNamedBy(p, block); name != "" {
+			return name
 		}
 	}
 	return m.inboxSummed(p.soughtInbox)
+}
+
+// inboxNamedBy returns the inbox that a block's cursor names, if the key that stored it reaches that inbox.
+func (m *Machine) inboxNamedBy(p *pool, block uint32) string {
+	c, _ := inbox.ParseCursor(m.Cursor(p.inner.id(block)))
+	if !c.Names() {
+		return ""
+	}
+	name := m.inboxSummed(c.Sum())
+	if int(block) < len(p.cursorWriters) && !prefix.Covers(prefix.Parse(p.cursorWriters[block]), name+"/") {
+		return ""
+	}
+	return name
 }
 
 func (ps *poolTable) inboxSummed(sum uint64) string {
@@ -39,9 +50,10 @@ func (ps *poolTable) inboxSummed(sum uint64) string {
 
 // noteSoughtInbox comes before a seek replaces a shard's cursor.
 func (m *Machine) noteSoughtInbox(id wire.ShardID) {
-	p, _ := m.blockAt(id)
-	if c, _ := inbox.ParseCursor(m.Cursor(id)); m.has(soughtInboxes) && p != nil && c.Names() {
-		p.soughtInbox = c.Sum()
+	if p, block := m.blockAt(id); m.has(soughtInboxes) && p != nil {
+		if name := m.inboxNamedBy(p, block); name != "" {
+			p.soughtInbox = inbox.SumOf(name)
+		}
 	}
 }
 
@@ -49,6 +61,9 @@ func (m *Machine) appendSoughtInboxes(b []byte) []byte {
 	for _, p := range m.pools {
 		if p.inner != nil {
 			b = varint.Append(b, p.soughtInbox)
+			for _, writer := range p.cursorWriters {
+				b = appendBytes(b, writer)
+			}
 		}
 	}
 	return b
@@ -58,6 +73,9 @@ func (ld *loader) readSoughtInboxes() {
 	for _, p := range ld.pools {
 		if p.inner != nil {
 			p.soughtInbox = ld.from.any()
+			for i := range p.cursorWriters {
+				p.cursorWriters[i] = ld.from.text(wire.MaxNameBytes + 1) // which is the star
+			}
 		}
 	}
 }

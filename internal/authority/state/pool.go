@@ -57,6 +57,8 @@ type pool struct {
 	adoptedToken wire.Token
 	// cursorTimes has the service time at which each partition's cursor was last stored. See progress.go.
 	cursorTimes []time.Duration
+	// cursorWriters has the prefix of the key that stored each of those. It is empty for one from before version 7.
+	cursorWriters []string
 	// soughtInbox is the checksum of the inbox that the last cursor named which a seek has replaced, or 0. See backlog.go.
 	soughtInbox uint64
 	inbox       *inboxState // nil unless it is an inbox

@@ -53,6 +53,9 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 			m.raiseBlockTokens(p)
 		}
 	}
+	if m.has(soughtInboxes) {
+		m.timeNewBlocks() // so that no cursor is stored before its writer can be noted
+	}
 	m.reindex() // info reads the indexes
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }

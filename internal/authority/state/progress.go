@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -14,15 +15,18 @@ import (
 func (m *Machine) timeNewBlocks() {
 	for _, p := range m.pools {
 		for m.has(cursorAges) && p.inner != nil && len(p.cursorTimes) < int(p.inner.size) {
-			p.cursorTimes = append(p.cursorTimes, m.clock.now)
+			p.cursorTimes, p.cursorWriters = append(p.cursorTimes, m.clock.now), append(p.cursorWriters, "")
 		}
 	}
 }
 
-// noteCursor takes what blockAt returns for a shard whose cursor was stored.
-func (m *Machine) noteCursor(p *pool, block uint32) {
-	if p != nil && int(block) < len(p.cursorTimes) {
-		p.cursorTimes[block] = m.clock.now
+// noteCursor takes what blockAt returns for a shard whose cursor a key has stored.
+func (m *Machine) noteCursor(p *pool, block uint32, key uint64) {
+	if p == nil || int(block) >= len(p.cursorTimes) {
+		return
+	}
+	if p.cursorTimes[block] = m.clock.now; m.has(soughtInboxes) {
+		p.cursorWriters[block] = cmp.Or(m.key(key), &pb.Key{Prefix: p.name}).GetPrefix() // a revoked key reached at least the pool
 	}
 }
 
@@ -73,6 +77,7 @@ func (ld *loader) readProgress(p *pool) {
 	for n := d.upTo(MaxShards); n > 0 && d.ok(); n-- {
 		p.cursorTimes = append(p.cursorTimes, time.Duration(d.upTo(uint64(ld.clock.now))))
 	}
+	p.cursorWriters = make([]string, len(p.cursorTimes))
 	if g := p.group; g != nil {
 		g.trimsSkipped = d.any()
 		for range d.upTo(maxSkipped) {

@@ -71,7 +71,7 @@ func (ap *appender) save(a *wire.Append, sh *shard, place int) wire.Status {
 		return wire.Stored
 	}
 	m.cursors.set(ap.editShard(a.Shard), s.Cursor)
-	m.noteCursor(shards, block)
+	m.noteCursor(shards, block, m.sessions[sh.holder].key)
 	*m.saves.at(uint32(a.Shard)) = lastSave{s.Number, s.Next, s.Sum}
 	if s.HasParts() {
 		ap.numberParts(shards, &s, a.Token, place)

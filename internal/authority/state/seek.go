@@ -67,7 +67,8 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		sh := m.editShard(id)
 		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
 		m.cursors.set(sh, cursor)
-		m.noteCursor(m.blockAt(id))
+		p, block := m.blockAt(id)
+		m.noteCursor(p, block, key)
 		m.retryNow(id)
 	}
 	if whole != nil {

@@ -20,11 +20,15 @@ func withHandledInbox(t *testing.T) (cluster, *driftproof.Client) {
 	publish := c.command("publish", "in", "--subject", "parcel")
 	publish.Stdin = strings.NewReader(strings.Repeat("scan\n", 30))
 	succeeds(t, publish)
-	block, err := client.AcquireBlock(deadline(t), "p", 0)
-	check(t, err)
-	check(t, block.Append([]byte("30"+inbox.SuffixOf("in")), driftproof.Item{Shard: block.First(), Data: []byte("handled")}))
-	check(t, block.Release(deadline(t)))
+	handleThrough(t, client, "p", 30)
 	return c, client
+}
+
+func handleThrough(t *testing.T, client *driftproof.Client, pool string, last int) {
+	block, err := client.AcquireBlock(deadline(t), pool, 0)
+	check(t, err)
+	check(t, block.Append(fmt.Append(nil, last, inbox.SuffixOf("in")), driftproof.Item{Shard: block.First(), Data: []byte("handled")}))
+	check(t, block.Release(deadline(t)))
 }
 
 // snapshotAtStart gives a stream two events, and the cursor of a snapshot from before the first event of "in".
@@ -39,10 +43,11 @@ func snapshotAtStart(t *testing.T, client *driftproof.Client, stream string) {
 func awaitEmpty(t *testing.T, client *driftproof.Client, stream string) {
 	t.Helper()
 	eventually(t, func() error {
-		if info, err := client.Describe(deadline(t), stream); err != nil || info.First != info.Next {
-			return fmt.Errorf("%s begins at %d: %w", stream, info.First, err)
+		info, err := client.Describe(deadline(t), stream)
+		if err == nil && info.First != info.Next {
+			err = fmt.Errorf("%s begins at %d", stream, info.First)
 		}
-		return nil
+		return err
 	})
 }
 
@@ -51,7 +56,13 @@ func TestACursorThatAnotherTenantCanWriteHoldsNoRuleBack(t *testing.T) {
 	c, client := withHandledInbox(t)
 	config := c.config()
 	config.Key = c.newKey(driftproof.RoleWrite, "tenant/")
-	snapshotAtStart(t, dial(t, config), "tenant/x/0")
+	tenant := dial(t, config)
+	snapshotAtStart(t, tenant, "tenant/x/0")
+	check(t, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "tenant/p", Shards: 1, Partitions: 1, StartPaused: true}))
+	handleThrough(t, tenant, "tenant/p", 1)
+	if pool, err := client.Admin().Pool(deadline(t), "tenant/p"); err != nil || pool.Backlog.Inbox != "" {
+		t.Fatalf("the tenant's pool passes for a reader of %q: %v", pool.Backlog.Inbox, err)
+	}
 	check(t, client.Admin().PutRetention(deadline(t), driftproof.Retention{IsPrefix: true, MaxAge: time.Millisecond}))
 	awaitEmpty(t, client, "in/0")
 	awaitEmpty(t, client, "tenant/x/0")
