@@ -46,13 +46,13 @@ The last needs the store's conditional writes. Without them, a deposed leader's 
 
 | Store | It does | Time | Uploaded | Read |
 | --- | --- | --- | --- | --- |
-| The mock, with rewrites | | REWRITTEN |
 | The mock | Copies and checksums | 6.9 s | 8 MB | 18 MB |
 | SeaweedFS 4.18 | Copies | 10.4 s | | Each patch twice |
-| MinIO of January 2025 | Copies | MINIO | | Each patch twice |
+| MinIO of January 2025 | Copies | 9.8 s | | Each patch twice |
+| The same, when every patch failed and its run was rewritten | | 61.5 s | | |
 
 Most of the mock's time is its own joining of the parts. `BenchmarkPatch` makes and checks the patch of a run with 12 MB of index in 0.69 s, from which the 3 s are extrapolated. None of its 20 patches was refused.
-`TestPatchesInS3SurviveKills` got through 27 kills with power cuts on SeaweedFS.
+`TestPatchesInS3SurviveKills` got through 27 kills with power cuts on SeaweedFS. An object of 74 MB that 0.6.0 had written there was patched while each server was killed in turn.
 
 **No real store at hand gave a checksum,** so that step has met only our mock, which follows Amazon's documents. No object of 18 GB was tried, for lack of disk.
 
