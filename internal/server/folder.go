@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -102,7 +103,10 @@ func (f *folder) syncAll() error {
 			return err
 		}
 	}
-	return disk.SyncTree(f.fs)
+	return disk.SyncTree(f.fs, func(name string) bool {
+		r, isRun := catalog.ParseFile(filepath.Base(name))
+		return isRun && r.Archived
+	})
 }
 
 func (f *folder) close() error {

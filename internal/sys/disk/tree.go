@@ -27,12 +27,15 @@ func EachFile(fsys FS, dir string, visit func(name string) error) error {
 	return fsys.SyncDir(dir)
 }
 
-// SyncTree makes all that this user can open durable, whichever program wrote it.
-func SyncTree(fsys FS) error {
+// SyncTree makes all that this user can open durable, whichever program wrote it. An empty file that stands only for its name
+// gets no sync of its own, since its folder's does for it. Each costs a flush of the disk, and a year of history has 60,000 such files.
+func SyncTree(fsys FS, standsForName func(name string) bool) error {
 	return EachFile(fsys, ".", func(name string) error {
 		file, err := fsys.Open(name)
 		if err != nil {
 			return nil //nolint:nilerr // whoever needs the file meets the error too
+		} else if size, err := file.Size(); err == nil && size == 0 && standsForName(name) {
+			return file.Close()
 		}
 		return errors.Join(file.Sync(), file.Close())
 	})
