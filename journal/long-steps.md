@@ -45,4 +45,4 @@ The names now remember which ids count up in a row, so a row is judged by its fi
 `BenchmarkAdoption` has 2 million free streams. The longest of three steps fell from 147 to 5.9 ms, and with partitions from 164 to 6.5 ms. That misses the 5 ms, and is the time that it takes to read 128 MB.
 Less would need a summary of each chunk of records, which every append would have to keep. Streams that are held are still marked one by one, which was not timed.
 
-Run again beside that, revoking a key took 1.5 ms, a new cap 2.3 ms and a scrape 0.15 ms. `set drain` took DRAIN.
+Run again beside that, revoking a key took 1.5 ms, a new cap 2.3 ms and a scrape 0.15 ms. `set drain` took 1.8, 1.9, 2.9, 8.1, 9.7 and 19 ms in six runs, so it misses the target half the time. We take that to be its allocation of 32 MB, but did not profile it.
