@@ -32,8 +32,8 @@ check of a chain outside a handshake. Python's own library cannot check a signat
 A client needs the answers of most of its addresses, or three, as before. Two things are new.
 
 - **Only a refused connection shows that no door is there.** Without that exception, a cluster of one server and a gateway would let nobody in while the gateway is down, and the commands would fail in an outage.
-  Such an address does not count at all. At first it was excused only if every other unanswered one refused too, so two answers beside one dead and one silent address were too few, though the same client started without the dead one.
-  One revoked node still gets the key only if all other addresses refuse. Two now get it beside a dead and a silent address, as they did beside either alone. No rule can have both: two thieves can say all that two sound doors would.
+  It is excused only if every other unanswered address refuses too. So two answers beside one dead and one silent address are too few, which is a known issue. We tried leaving dead addresses out of the count, and undid that:
+  two revoked nodes then got the key in the same place. No rule can have both, since two thieves can say all that two sound doors would, and the client has no other input.
 - **A door that an answer lists can stand in for a silent address.** It must be another node of the same cluster, hear a leader, and not be called revoked. A lone revoked node can list only itself, or doors that name it. A thief with *two* revoked keys
   can now pass while the sound addresses are silent for 0.5 s, where he needed two addresses before. That is the price of starting with one of two addresses, and the manual says it.
 

@@ -69,7 +69,7 @@ drain of slow answers 8, with four times the suspensions. Four more were each ne
 
 - **Most elections blamed the disk.** A leader with a seventh of a core took over 300 ms to hear of a finished write. It now allows three times that while its own ticks come late. The doors' word that they are overloaded
   came too late for one run in 30. With the ticks, 75 short runs had no election.
-- **A takeover waited for two commits,** the tick's and then a step of dealing, of 0.3 to 0.7 s each. While appends make commits slow, a step now follows each tick. Of 30 runs, the longest takeover went from 13.8 s to 12.5. A rule by the
+- **A takeover waited for two commits,** the tick's and then a step of dealing, of 0.3 to 0.7 s each. While appends make commits slow, a step now follows each tick. Of 30 runs, the longest takeover went from 13.8 s to 12.5. On a later commit one of the 30 took 13.2 s, so the target is still missed now and then. A rule by the
   bytes in the log did nothing, since the simulation does not scale those.
 - A sixteenth of the cores for handshakes, at every door that gives pauses, gained nothing.
 

@@ -672,7 +672,7 @@ A second reader found both as strict.
 ## The audit's operator beside a paused server
 
 A second reader found the checks of the data as strict. The fault is **weaker** in one way: it no longer has an operator connect beside a silent server. The hang that it showed is real. It is
-the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address. **So the change was undone,** and the clients now leave a dead address out of the count.
+the price of [asking before the key is sent](asking-before-the-key.md), and it meets an operator who has discovery off and lists a dead address. **So the change was undone,** and seed 815 can hang again.
 
 | Test | Now |
 | --- | --- |
@@ -706,7 +706,7 @@ Nobody but their author has checked these yet.
 | --- | --- |
 | `TestHandshakesGetTheirShareOfAnyNumberOfCores` | It demands a sixteenth for a lagging server again. Release 0.6.0 also gave that while apply hardly rested, which is not restored |
 | `TestAFarClientGetsItsCreditInAFewRoundTrips` | It has its old upper bound at every distance |
-| `TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards` | It demands 13 s and no election, with five seeds. The expected failure that searched 30 seeds for a miss is gone |
+| `TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards` | It demands 13 s and no election, with five seeds. The expected failure was deleted for a while, and is back. It searches 200 seeds in place of 30, since fewer miss |
 | `TestOneCoreCarries24000WorkersThroughAGatewaysDeath`, and the expected failure with 32,000 | One ordinary test with 32,000 workers and the same five seeds |
 | The two `TestKnownBugACrowd...` in `driver`, and `TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP` | Ordinary tests with the same faults and bounds |
 | The trial `silent-gateway-is-left-late-after-a-slow-answer` | It no longer failed, since a busy client now leaves in 0.5 s. Its client appends twice a second in place of 20 times, and shows what is left of the fault |

@@ -272,7 +272,6 @@ func noKeyIsSentBeforeTheRevocationsAreKnown(w *world) {
 	calls := []call{
 		acquire("one of two is absent", sound, absent),
 		acquire("one of three is paused", sound, paused, w.lateDoor(0, nil)),
-		acquire("one is paused and one is absent", sound, paused, absent, w.lateDoor(0, nil)),
 		acquire("one of four is paused", sound, paused, w.lateDoor(0, nil), w.lateDoor(0, nil)),
 	}
 	for name, doors := range cases {

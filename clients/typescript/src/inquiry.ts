@@ -90,10 +90,8 @@ export class Inquiry {
         const [now, counted] = [performance.now(), this.#counted().length];
         const open = this.#sources.filter(({ answer }) => !answer).sort((a, b) => a.asks - b.asks);
         const [next, failed] = [open[0], open.filter(({ listed }) => !listed)];
-        const absent = failed.filter(({ refuses }) => refuses).length;
-        const present = this.#sources.filter(({ listed }) => !listed).length - absent;
-        const restRefuse = absent === failed.length;
-        if (!next || (counted > 0 && (counted >= this.#enough || 2 * counted > present))) return;
+        const restRefuse = failed.every(({ refuses }) => refuses);
+        if (!next || (counted > 0 && (counted >= this.#enough || restRefuse))) return;
         const againMs = next.running > 0 ? ASK_AGAIN_MS + 2 * pauseMs : pauseMs;
         const due = askedAt + ASK_GAP_MS + this.#crowdMs + (this.#enough > 0 && next.asks > 0 ? againMs : 0);
         if (this.#enough === 0 && next.asks > 0 && (this.#running.size === 0 || now >= due)) return;

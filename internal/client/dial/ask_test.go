@@ -22,6 +22,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // letters is a cluster whose addresses, such as "a:1", say what they do. The port is the node's id.
@@ -169,9 +170,9 @@ func inEachOrder(t *testing.T, spec string, test func(*testing.T)) {
 
 func TestTheKeyWaitsForEnoughAnswers(t *testing.T) {
 	for starts, specs := range map[bool][]string{
-		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa", "aasr", "tasr",
+		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa",
 			"as/a", "ah/a", "an/a", "ab/a", "ass/a", "aass/a", "as//a", "ts/a"},
-		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at", "tsr", "tsrr", "aassr"},
+		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at", "tsr", "ttsr", "ttsrr", "tsrr/t"},
 	} {
 		for _, spec := range specs {
 			inEachOrder(t, spec, func(t *testing.T) {
@@ -185,6 +186,13 @@ func TestTheKeyWaitsForEnoughAnswers(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Two revoked nodes can say all that these two doors do, so the key must wait for a third.
+func TestKnownBugANewClientDoesNotStartBesideADeadAndASilentAddress(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) { _, _, err = startAt(t, "aasr") })
+	knownbug.Expect(t, err != nil, "two of four addresses answer, and the client sends no key")
 }
 
 func TestANewClientMakesOneHandshake(t *testing.T) {

@@ -44,7 +44,7 @@ func pause(random *rand.Rand, lasted time.Duration) time.Duration {
 // An Inquiry finds out which certificates are revoked before a new client sends its key. It is pure. See journal/asking-before-the-key.md.
 //
 // A door that an answer lists can stand in for an address that does not answer, if it is another node of that cluster, hears a
-// leader and is not revoked. An address that refuses connections has no door, and does not count.
+// leader and is not revoked. Fewer answers than it needs will do only if all the other addresses refuse connections.
 type Inquiry struct {
 	rand     *rand.Rand
 	discover bool
@@ -154,13 +154,13 @@ func (q *Inquiry) crowd() (longest time.Duration) {
 // Next says which address to ask.
 func (q *Inquiry) Next(now clock.Instant) Move {
 	counted, failed, lasted := q.counted(), q.failures(), now.Sub(q.began)
-	present := len(q.answers(false)) + len(failed) - failed.count(func(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) })
+	restRefuse := failed.count(func(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }) == len(failed)
 	switch {
 	case q.enough == 0:
 		if failed.count(isSilent) == 0 || lasted >= askGap {
 			return Move{Over: true}
 		}
-	case len(counted) >= q.enough, 2*len(counted) > present:
+	case len(counted) >= q.enough, len(counted) > 0 && restRefuse:
 		return Move{Over: true}
 	case len(counted) == 0 && failed.count(isSilent) == 0, lasted >= longestInquiry:
 		return Move{Over: true, Err: q.Refusal()}

@@ -99,6 +99,20 @@ func TestAnOverloadSuspendsNoLeaseAndKeepsNoDeadWorkersShards(t *testing.T) {
 	}
 }
 
+// About one seed in 30 misses, and which one changes with the code.
+func TestKnownBugAnOverloadCanDelayATakeoverOrMoveTheLeader(t *testing.T) {
+	t.Parallel()
+	var m misses
+	for seed := uint64(1); seed <= 200 && len(m) == 0; seed++ {
+		config := storm(t, "takeover", 4000, 3*capacity, 16)
+		config.Seed, config.Steps[0].Seconds = seed, config.Faults[0].Second+13
+		r := run(t, config)
+		m.none(r, Suspensions, LostLeases, Elections)
+		m.unless(len(r.Takeovers) == victims, "%d of %d shards have moved within 13 s", len(r.Takeovers), victims)
+	}
+	m.expect(t, "at three times capacity, a dead worker's shards take over 13 s to move, or the leader changes")
+}
+
 func TestKnownBugAFleetOf40000TakesOverTenSecondsToStart(t *testing.T) {
 	t.Parallel()
 	config := storm(t, "cold-start", 40_000, 0, 16)

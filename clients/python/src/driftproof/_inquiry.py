@@ -76,9 +76,8 @@ class Inquiry:
             while open_sources := [source for source in self._sources if not source.answer]:
                 counted, source = len(self._counted()), min(open_sources, key=lambda source: source.asks)
                 failed = {each.addr: each.failure for each in open_sources if not each.listed}
-                absent = sum(isinstance(error, ConnectionRefusedError) for error in failed.values())
-                present, rest_refuse = sum(not each.listed for each in self._sources) - absent, absent == len(failed)
-                if counted and (counted >= self._enough or 2 * counted > present):
+                rest_refuse = all(isinstance(error, ConnectionRefusedError) for error in failed.values())
+                if counted and (counted >= self._enough or rest_refuse):
                     return
                 due = asked_at + _ASK_GAP + self._crowd
                 if self._enough:

@@ -160,11 +160,11 @@ public final class Inquiry {
   private void proceed() {
     List<Source> open = sources.stream().filter(source -> source.answer == null).toList();
     List<Source> failed = open.stream().filter(source -> !source.listed).toList();
-    long absent = failed.stream().filter(each -> each.failure instanceof ConnectException).count();
-    long present = sources.stream().filter(source -> !source.listed).count() - absent;
+    boolean restRefuse =
+        failed.stream().allMatch(source -> source.failure instanceof ConnectException);
     int counted = counted().size();
     double now = Loop.now();
-    if (givesUp(now) || (counted > 0 && (counted >= enough || 2L * counted > present))) {
+    if (givesUp(now) || (counted > 0 && (counted >= enough || restRefuse))) {
       scope.finish(then);
       return;
     }
@@ -181,7 +181,7 @@ public final class Inquiry {
     }
     // A pause grows with the wait so far, so that a fleet's tries soon cost less than doors can
     // serve.
-    double longest = absent == failed.size() ? LONGEST_PAUSE_IF_REFUSED : LONGEST_PAUSE;
+    double longest = restRefuse ? LONGEST_PAUSE_IF_REFUSED : LONGEST_PAUSE;
     askedAt = now;
     pause = Pauses.between(0, Math.min((now - began) / open.size(), longest));
     next.asks++;
