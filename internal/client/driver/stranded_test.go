@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // lapse returns for how long a session is left without a confirmation beyond its hold, in the next minute.
@@ -107,4 +108,16 @@ func TestACrowdWithoutUDPLeavesADoorThatAnswersOnlyProbesInTime(t *testing.T) {
 		lapse := c.lapse()
 		c.want(lapse == 0, "it was suspended for %v", lapse)
 	})
+}
+
+func TestKnownBugAWorkerWithoutUDPStaysAmongGatewaysThatAnswerOnlyProbes(t *testing.T) {
+	var longest time.Duration
+	repeat(t, 20, 3, 3, func(c *cluster) {
+		p := c.startWithDatagrams()
+		time.Sleep(2*lease + rand.N(lease))
+		c.set(stuck, c.gateways...)
+		p.blocked.Store(true)
+		longest = max(longest, c.lapse())
+	})
+	knownbug.Expect(t, longest > lease/4, "a worker goes from gateway to gateway until its session has ended")
 }
