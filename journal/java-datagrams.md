@@ -46,6 +46,10 @@ The runs above were timed from the 17th second to the 25th, when the first lists
 | Take the list from the welcome, and let the door close the idle gRPC connection | It would also save 120 KiB a client. But a renewal that would wait behind events goes that way, so an overload would begin with a handshake from every client |
 | **List only after a new welcome, or after five minutes, and otherwise keep the connection open with a probe** | Chosen |
 
+With 300 clients of one event a second, the old and the new ran side by side on four busy cores, once. An event cost the door 348 and 294 µs, and all connections stayed open. That is 54 µs a second for each client,
+or about 4 µs an event at the load above, which would meet the target. **It has not been timed on a quiet machine.** One run with 1,000 clients in one JVM, on the four cores, had 27 µs beside Go's 28. It says little,
+since its p99 was 107 ms beside Go's 9, and a late door takes its events in larger rounds.
+
 With one gateway the standbys are at the servers, so no row has their probes. With several, those add about 2 µs an event, by the same profile. Python and TypeScript still list the doors every time.
 
 **Probes by frames.** A late answer brought a probe over gRPC, so in an election each client made the costliest kind of call. It now goes as a frame unless a gRPC call is under way. With 600 clients, one pair of runs showed no difference beyond the noise.
@@ -73,6 +77,8 @@ With 1,600 clients, that took the workers from 13,300 threads to 6,600, of which
 | 1,200 at once | Four busy cores, with the nodes | **A lease was lost during the start.** A start takes the machine about 90 ms of CPU with a cold JVM, mostly for P-256, which JDK 17 computes in Java |
 | 5,000, fifteen at a time | The same | **Leases were lost** in both runs: during the start in one, and at the first kill in the other. Timers were already 3 s late before the kill |
 | 1,500, eight at a time | The same | Ten minutes and 20 kills, with no lease lost and every event right. The longest wait was 0.8 to 2.9 s after a gateway's kill, and 0.1 to 0.4 s after the leader's |
+
+So 5,000 clients that start together have not been shown to keep their leases. That needs about 32 cores, and `go run ./bench/languages -processes 25 -each 200 -rate 2 -kills 10m java`.
 
 The runs with 5,000 also showed that a client with under one event a second started a new thread for nearly every callback. One JVM had started 51,000, and about a quarter of its CPU had gone to threads that had ended. That thread now waits for 10 s, and not for 1.
 
