@@ -61,10 +61,14 @@ type Snapshot struct {
 	At          Cursor
 }
 
+// MayBeSnapshotCursor is quick enough to ask of every append.
+func MayBeSnapshotCursor(text []byte) bool {
+	return len(text) > 0 && bytes.Count(text, []byte(" ")) == 3
+}
+
 // ParseSnapshotCursor reports whether a cursor is that of a stream of snapshots, which has the three with a space between each.
-// It is quick to refuse others.
 func ParseSnapshotCursor(text []byte) (s Snapshot, ok bool) {
-	if bytes.Count(text, []byte(" ")) != 3 {
+	if !MayBeSnapshotCursor(text) {
 		return s, false
 	}
 	fields := strings.SplitN(string(text), " ", 3)

@@ -15,12 +15,13 @@ The cursor's form was the only evidence, and every writer chooses its cursor.
 
 ## Fix
 
-A snapshot counts only if every key that can write its stream also reaches the inbox. To refuse such a cursor in apply would have put a check on the way of every append, and missed those written before the inbox or the upgrade.
-A strict rule spares no snapshot, so the rules of earlier releases also keep their meaning.
+From version 7, apply refuses a cursor of that form if it names an inbox which the writer's key does not reach. One that was written before the inbox or the upgrade still counts.
+It can only delay a deletion, and the status names it. A strict rule spares no snapshot, so the rules of earlier releases also keep their meaning.
 
-A key with a narrower prefix over a real state's snapshots thus ends the wait for that state. A forged cursor counts once all of its tenant's keys are revoked, and the status then names it.
+The first fix left apply alone, and counted a snapshot only if every key that could write its stream also reached the inbox. **That was a loss:** to create a narrower key over a real state's snapshots let retention delete them.
+It asked who could write, where the question was who had written.
 
-A pool has room for more, so from version 7 it notes which prefix stored each block's cursor. One that was stored before then is trusted.
+A forged cursor of a block can cause a deletion, so from version 7 a pool notes which prefix stored each block's cursor. One that was stored before then is trusted.
 
 ## Test
 

@@ -73,22 +73,31 @@ func PoolsNeeds(view Viewer, name string) (needs []Need, err error) {
 	return needs, err
 }
 
-// StatesNeeds returns those of the workers' states, which need the events since their snapshots. Only its cursor tells a stream of
-// snapshots from others, so this looks at every shard.
+// StatesNeeds returns those of the workers' states, which need the events since their snapshots.
 func StatesNeeds(view Viewer, name string) (needs []Need, err error) {
+	err = eachSnapshot(view, func(m *state.Machine, stream, of string, at inbox.Cursor) {
+		if of == name {
+			needs = withSnapshot(needs, m, name, stream, at)
+		}
+	})
+	return needs, err
+}
+
+// eachSnapshot looks at every shard, since only its cursor tells a stream of snapshots from others.
+func eachSnapshot(view Viewer, f func(m *state.Machine, stream, ofInbox string, at inbox.Cursor)) (err error) {
 	const shardsAtOnce = 4096
 	for id, more := wire.ShardID(0), true; more && err == nil; {
 		_, err = view(func(m *state.Machine) error {
 			for end := min(int(id)+shardsAtOnce, m.Shards()); int(id) < end; id++ {
-				if latest, of := m.LatestSnapshot(id); of == name {
-					needs = withSnapshot(needs, m, name, string(m.AppendName(nil, id)), latest.At)
+				if latest, of := m.LatestSnapshot(id); of != "" {
+					f(m, string(m.AppendName(nil, id)), of, latest.At)
 				}
 			}
 			more = int(id) < m.Shards()
 			return nil
 		})
 	}
-	return needs, err
+	return err
 }
 
 // inboxNeeds returns those of all of an inbox's readers.

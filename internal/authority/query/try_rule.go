@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
@@ -41,6 +42,9 @@ func (a Call) TryRule(rule *pb.RetentionRule) (*pb.Response, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := t.judgeSnapshots(); err != nil {
+		return nil, err
 	}
 	return &pb.Response{Body: &pb.Response_Retention{Retention: &pb.ListRetentionResponse{WouldPass: t.would, MayPass: t.may}}}, nil
 }
@@ -90,6 +94,19 @@ func (t *ruleTrial) judge(r Reader, howFarBehind func() (time.Duration, error)) 
 	return nil
 }
 
+// judgeSnapshots names one stream whose latest snapshot the rule would no longer spare.
+func (t *ruleTrial) judgeSnapshots() error {
+	if !t.rule.GetStrict() || t.old.GetStrict() {
+		return nil
+	}
+	found := false
+	return eachSnapshot(t.server.View, func(_ *state.Machine, stream, _ string, _ inbox.Cursor) {
+		if !found && t.matches(stream) {
+			found, t.would = true, append(t.would, fmt.Sprintf("%q has a worker's latest snapshot, which a strict rule does not spare", stream))
+		}
+	})
+}
+
 // lagOf returns how far behind a group may be.
 func (t *ruleTrial) lagOf(group string) (time.Duration, error) {
 	var now time.Duration
@@ -103,11 +120,11 @@ func (t *ruleTrial) lagOf(group string) (time.Duration, error) {
 }
 
 // ageOfOldest returns that of the oldest event which a reader needs of the rule's partitions of an inbox.
-func (t *ruleTrial) ageOfOldest(inbox string, from []wire.Seq) (oldest time.Duration, err error) {
+func (t *ruleTrial) ageOfOldest(inboxName string, from []wire.Seq) (oldest time.Duration, err error) {
 	for partition := 0; partition < len(from) && err == nil; partition++ {
 		var s stream
 		var now time.Duration
-		name := fmt.Sprintf("%s/%d", inbox, partition)
+		name := fmt.Sprintf("%s/%d", inboxName, partition)
 		t.server.Peek(func(m *state.Machine) {
 			if id, ok := m.Lookup(name); ok && t.matches(name) {
 				s, now = streamOf(m, id), m.ServiceTime()

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -178,6 +179,8 @@ func (ap *appender) number(a *wire.Append, sh *shard) wire.Status {
 		return wire.Conflict
 	case len(a.Cursor) == 0 && sh.cursorLen != 0:
 		return wire.CursorRequired
+	case inbox.MayBeSnapshotCursor(a.Cursor) && m.checkSnapshotCursor(m.sessions[sh.holder].key, a.Cursor) != nil:
+		return wire.Conflict
 	}
 	sh = ap.editShard(a.Shard)
 	sh.last, sh.appended = sh.last+count, ap.index

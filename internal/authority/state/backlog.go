@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -81,22 +79,23 @@ func (ld *loader) readSoughtInboxes() {
 }
 
 // LatestSnapshot returns what a stream's cursor says, if the stream has the snapshots of the state of a worker that reads an inbox.
-// Any writer can give a cursor that form. So it counts only if every key that can write the stream also reaches the inbox.
-func (m *Machine) LatestSnapshot(id wire.ShardID) (_ inbox.Snapshot, ofInbox string) {
-	s, ok := inbox.ParseSnapshotCursor(m.Cursor(id))
-	if !ok {
-		return s, ""
-	}
-	if name := m.inboxSummed(s.At.Sum()); name != "" && m.writersReach(m.AppendName(nil, id), name+"/") {
-		return s, name
+func (m *Machine) LatestSnapshot(id wire.ShardID) (s inbox.Snapshot, ofInbox string) {
+	return m.snapshotAt(m.Cursor(id))
+}
+
+func (ps *poolTable) snapshotAt(cursor []byte) (s inbox.Snapshot, ofInbox string) {
+	if s, ok := inbox.ParseSnapshotCursor(cursor); ok {
+		return s, ps.inboxSummed(s.At.Sum())
 	}
 	return s, ""
 }
 
-func (kr *keyring) writersReach(stream []byte, other string) bool {
-	return !slices.ContainsFunc(kr.keys, func(k *pb.Key) bool {
-		return !isRevoked(k) && k.GetRole() >= pb.Role_ROLE_WRITE && prefix.Covers(reachOf(k), stream) && !prefix.Covers(reachOf(k), other)
-	})
+// checkSnapshotCursor refuses a cursor that would have retention wait in an inbox which the key does not reach.
+func (m *Machine) checkSnapshotCursor(key uint64, cursor []byte) error {
+	if _, name := m.snapshotAt(cursor); name != "" && m.has(waitingRules) {
+		return m.Authorize(key, pb.Role_ROLE_READ, name+"/")
+	}
+	return nil
 }
 
 // Inboxes returns their names.

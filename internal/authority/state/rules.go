@@ -64,10 +64,7 @@ func keepsLess(r, other *pb.RetentionRule) bool {
 // ruleCommand puts or removes a rule.
 func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
 	put := r.GetPutRetention()
-	rule := &pb.RetentionRule{Name: put.GetName(), IsPrefix: put.GetIsPrefix(), MaxAgeMs: put.GetMaxAgeMs(), MaxBytes: put.GetMaxBytes()}
-	if rule.MaxAgeMs > 0 {
-		rule.Strict = put.GetStrict()
-	}
+	rule := &pb.RetentionRule{Name: put.GetName(), IsPrefix: put.GetIsPrefix(), MaxAgeMs: put.GetMaxAgeMs(), MaxBytes: put.GetMaxBytes(), Strict: put.GetStrict()}
 	rule.WaitFor = slices.Compact(slices.Sorted(slices.Values(put.GetWaitFor())))
 	kind := "rule/false"
 	if rule.IsPrefix {

@@ -69,6 +69,8 @@ func (ap *appender) save(a *wire.Append, sh *shard, place int) wire.Status {
 		return wire.Conflict // the append that overtook it had no cursor
 	case s.Next <= sh.last || s.Number <= last.number:
 		return wire.Stored
+	case m.checkSnapshotCursor(m.sessions[sh.holder].key, s.Cursor) != nil:
+		return wire.Conflict
 	}
 	m.cursors.set(ap.editShard(a.Shard), s.Cursor)
 	m.noteCursor(shards, block, m.sessions[sh.holder].key)

@@ -56,6 +56,9 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		return err
 	}
 	cursor, err := m.cursorFor(ids[0], r)
+	if err == nil {
+		err = m.checkSnapshotCursor(key, cursor)
+	}
 	if err != nil || !apply {
 		return err
 	}

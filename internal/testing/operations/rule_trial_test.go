@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -32,12 +33,11 @@ func handleThrough(t *testing.T, client *driftproof.Client, pool string, last in
 }
 
 // snapshotAtStart gives a stream two events, and the cursor of a snapshot from before the first event of "in".
-func snapshotAtStart(t *testing.T, client *driftproof.Client, stream string) {
+func snapshotAtStart(t *testing.T, client *driftproof.Client, stream string) error {
 	l, err := client.Acquire(deadline(t), stream)
 	check(t, err)
 	_, err = l.Append([]byte("1 2 0"+inbox.SuffixOf("in")), []byte("a part"), []byte("another"))
-	check(t, err)
-	check(t, l.Release(deadline(t)))
+	return errors.Join(err, l.Release(deadline(t)))
 }
 
 func awaitEmpty(t *testing.T, client *driftproof.Client, stream string) {
@@ -57,7 +57,11 @@ func TestACursorThatAnotherTenantCanWriteHoldsNoRuleBack(t *testing.T) {
 	config := c.config()
 	config.Key = c.newKey(driftproof.RoleWrite, "tenant/")
 	tenant := dial(t, config)
-	snapshotAtStart(t, tenant, "tenant/x/0")
+	if err := snapshotAtStart(t, tenant, "tenant/x/0"); !errors.Is(err, driftproof.ErrConflict) {
+		t.Errorf("the tenant's snapshot gave %v", err)
+	}
+	fails(t, command(append(c.env(), "DRIFTPROOF_KEY="+c.newKey(driftproof.RoleAdmin, "tenant/")), "pool", "seek", "tenant/x/0", "--cursor", "1 2 0"+inbox.SuffixOf("in")), "reaches only")
+	tenant = dial(t, config)
 	check(t, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "tenant/p", Shards: 1, Partitions: 1, StartPaused: true}))
 	handleThrough(t, tenant, "tenant/p", 1)
 	if pool, err := client.Admin().Pool(deadline(t), "tenant/p"); err != nil || pool.Backlog.Inbox != "" {
@@ -65,21 +69,29 @@ func TestACursorThatAnotherTenantCanWriteHoldsNoRuleBack(t *testing.T) {
 	}
 	check(t, client.Admin().PutRetention(deadline(t), driftproof.Retention{IsPrefix: true, MaxAge: time.Millisecond}))
 	awaitEmpty(t, client, "in/0")
-	awaitEmpty(t, client, "tenant/x/0")
 }
 
 func TestAStrictRuleAsksBeforeItPassesAStateAndSparesNoSnapshot(t *testing.T) {
 	t.Parallel()
 	c, client := withHandledInbox(t)
-	snapshotAtStart(t, client, "state/0")
+	check(t, snapshotAtStart(t, client, "state/0"))
+	c.newKey(driftproof.RoleAdmin, "state/") // which reaches no inbox, and changes nothing
 	strict := strings.Fields("retention set in/ --prefix --max-age 1ms --strict")
 	fails(t, c.command(strict...), `the workers' state in "state"`, "--force")
 	succeeds(t, c.command(append(strict, "--force")...))
 	eventually(t, func() error {
 		return contains(succeeds(t, c.command("status")), `trimmed before the workers' state in "state"`)
 	})
-	succeeds(t, c.command("retention", "set", "state/", "--prefix", "--max-age", "1ms", "--strict"))
-	awaitEmpty(t, client, "state/0")
+	strict = strings.Fields("retention set state/ --prefix --max-bytes 1 --strict")
+	fails(t, c.command(strict...), "latest snapshot", "--force")
+	succeeds(t, c.command(append(strict, "--force")...))
+	eventually(t, func() error {
+		info, err := client.Describe(deadline(t), "state/0")
+		if err == nil && info.First == 1 {
+			err = errors.New("the snapshot is kept")
+		}
+		return err
+	})
 }
 
 func TestARuleAsksBeforeItPassesAGroupThatItsKeyDoesNotReach(t *testing.T) {
