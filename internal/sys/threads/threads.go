@@ -33,13 +33,15 @@ const (
 type Plan struct {
 	// Busy is the share of their time for which the threads should usually work.
 	Busy float64
+	// Held is how many more there are for system calls that block. Those keep a thread from other goroutines, and show as no CPU time.
+	Held int
 	// Most bounds their number.
 	Most int
 }
 
 var (
-	// Server is for servers and storage nodes.
-	Server = Plan{Busy: 0.6, Most: math.MaxInt}
+	// Server is for servers and storage nodes. Under load, a server's log and its record are each syncing nearly all the time.
+	Server = Plan{Busy: 0.6, Held: 2, Most: math.MaxInt}
 	// Gateway leaves more threads spare, since a bundle's answers all come at once. With over six, a storm of
 	// handshakes would take a machine that the gateway shares.
 	Gateway = Plan{Busy: 0.45, Most: 6}
@@ -57,7 +59,7 @@ func Follow(ctx context.Context, plan Plan) {
 		plan.Most = first
 	}
 	var clk clock.System
-	f := fit{busy: plan.Busy}
+	f := fit{Plan: plan}
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	at, spent := clk.Now(), cpuTime()
 	clock.Every(ctx, clk, reviewEvery, func() {
@@ -79,7 +81,7 @@ func Follow(ctx context.Context, plan Plan) {
 
 // fit decides on the number of threads.
 type fit struct {
-	busy    float64 // as in the Plan
+	Plan
 	reviews int     // since the number was last chosen
 	cores   float64 // the sum of theirs
 	queued  int     // the latest reviews in a row at which goroutines waited for a thread
@@ -91,7 +93,7 @@ func (f *fit) review(threads int, cores float64, waiting int) int {
 	if f.queued++; waiting <= threads {
 		f.queued = 0
 	}
-	if cores > full*float64(threads) || f.queued >= queuedReviews {
+	if cores > full*float64(max(threads-f.Held, 1)) || f.queued >= queuedReviews {
 		f.reviews, f.cores = 0, 0
 		return f.threadsFor(float64(threads))
 	}
@@ -101,7 +103,9 @@ func (f *fit) review(threads int, cores float64, waiting int) int {
 	return threads
 }
 
-func (f *fit) threadsFor(cores float64) int { return max(int(math.Ceil(cores/f.busy)), fewest) }
+func (f *fit) threadsFor(cores float64) int {
+	return max(int(math.Ceil(cores/f.Busy))+f.Held, fewest)
+}
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage

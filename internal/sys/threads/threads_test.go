@@ -24,17 +24,17 @@ func play(f *fit, threads *int, load, share float64, lasts time.Duration) (chang
 
 func TestThreadsSettleAtAnySteadyLoad(t *testing.T) {
 	for load := 0.0; load < 30; load += 0.1 {
-		f := fit{busy: Server.Busy}
+		f := fit{Plan: Server}
 		threads := 64
 		play(&f, &threads, load, 1, 3*time.Second)
-		if changes := play(&f, &threads, load, 1, time.Minute); changes > 0 || threads < fewest || float64(threads) < load/full || float64(threads) > load/f.busy+fewest {
+		if changes := play(&f, &threads, load, 1, time.Minute); changes > 0 || threads < fewest || float64(threads-f.Held) < load/full || float64(threads) > load/f.Busy+float64(f.Held+fewest) {
 			t.Errorf("a load of %.1f cores has %d threads, after %d more changes", load, threads, changes)
 		}
 	}
 }
 
 func TestASurgeGetsItsThreadsWithinAQuarterOfASecond(t *testing.T) {
-	f := fit{busy: Server.Busy}
+	f := fit{Plan: Server}
 	threads := fewest
 	if play(&f, &threads, 30, 1, 250*time.Millisecond); threads < 30 {
 		t.Errorf("there are %d threads", threads)
@@ -42,7 +42,7 @@ func TestASurgeGetsItsThreadsWithinAQuarterOfASecond(t *testing.T) {
 }
 
 func TestAProcessThatGetsOnlyAPartOfEachCoreGetsMoreThreads(t *testing.T) {
-	f := fit{busy: Server.Busy}
+	f := fit{Plan: Server}
 	threads := fewest
 	if play(&f, &threads, 3, 0.3, 300*time.Millisecond); threads < 10 {
 		t.Errorf("there are %d threads", threads)
@@ -50,9 +50,9 @@ func TestAProcessThatGetsOnlyAPartOfEachCoreGetsMoreThreads(t *testing.T) {
 }
 
 func TestOneBurstOfGoroutinesAddsNoThread(t *testing.T) {
-	f := fit{busy: Server.Busy}
+	f := fit{Plan: Server}
 	for i := range 2 * calmReviews {
-		if threads := f.review(fewest, 0.5, i%2*100); threads != fewest {
+		if threads := f.review(1+f.Held, 0.5, i%2*100); threads != 1+f.Held {
 			t.Fatalf("review %d asks for %d threads", i, threads)
 		}
 	}
@@ -67,7 +67,7 @@ func TestABusyProcessGrowsToItsBound(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(fewest))
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	var group sync.WaitGroup
-	group.Go(func() { Follow(ctx, Plan{Server.Busy, most}) })
+	group.Go(func() { Follow(ctx, Plan{Busy: Server.Busy, Most: most}) })
 	for range 20 {
 		group.Go(func() {
 			for ctx.Err() == nil {
