@@ -70,7 +70,7 @@ Leaving every new segment of the log as a hole did not lower the disk's bytes, s
 
 ## Bytes between zones
 
-A bundle crosses 2.7 times on average, and little else does. So the target of 220 bytes needs smaller bundles, or two crossings. These are the lab's events of 225 bytes, on one core.
+A bundle crosses up to 2.7 times on average, and little else does. So the target of 220 bytes needs smaller bundles, or two crossings. These are the lab's events of 225 bytes, on one core.
 
 | Events in a bundle | MinLZ and Huffman: bytes, and ns to pack and unpack | zstd |
 | --- | --- | --- |
@@ -80,3 +80,28 @@ A bundle crosses 2.7 times on average, and little else does. So the target of 22
 
 At $6 for a billion events against $0.30 for the CPU, zstd pays between zones. So a door that has a zone uses it, from cluster version 7. In one zone it would lengthen the door's one reading loop, which is about four fifths busy.
 A dictionary [gains nothing](bundle-compression.md) at these sizes. Sending each bundle across each border once is a change of protocol, and we did not build it.
+
+## Result
+
+Three builds took turns on one VM, with TLS and new seeds. *Before* is "run, knownbugs: refuse a patch that is mostly padding, and drop the adoption's known issue". *Two* adds zstd, passes with no rest, and
+[rarer collections](patches/rarer-collections.diff), which give a busy server up to 1 GiB more room. *Three* also gives a server two more threads, for its syncs. Every run that ended kept every promise.
+
+| Scenario | Build | Steal, % | p50, p99, ms | Followers' lag, p99 | History, p99 | µs an event | Largest node, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `harborline`, 20 s | Before | 0.09 | 6.5, 15.2 | 53 | 21 | 26.6 | 1,304 |
+| | Before | 25 | 98, 780 | 1,110 | 399 | 21.8 | 1,353 |
+| | Two | 3.1 | 7.5, 22.6 | 34 | 24 | 25.5 | 1,825 |
+| | Two | 5.0 | 10.5, 28.1 | 44 | 30 | 25.4 | 1,883 |
+| | Three | 1.7 | 8.7, 20.0 | 28 | 17 | 27.1 | 2,093 |
+| | Three | 28 | 192, 1,122 | 3,662 | 1,290 | 22.4 | 2,438 |
+| `three-zones`, 12 s | Before | 0.03 | 10.3, 14.3 | 14 | | 32.2 | 1,228 |
+| | Three | 0.01 | 10.3, 14.3 | 14 | | 34.7 | 2,128 |
+| A tenth, 8 s | Before | 0.01 | 2.9, 4.7 | | | 4.2 cores | |
+| | Three | 0.01 | 2.8, 4.6 | | | 4.3 cores | |
+
+One more run of each build did not end within 90 s, while the host withheld a third or more of the cores. **So no change here has been shown to shorten an append's wait, and no new build had a quiet run at full size.**
+
+- **The passes and the two threads stay.** The readers did better with 1.7% steal than they had with none. By the turns, the threads may cost appends 0.3 ms at p50 and up to 2 at p99. Turns flatter few threads, since background work moves to the others,
+  and [separate runs](threads.md#what-it-gains) showed no such cost. That is the first thing to time again.
+- **zstd stays.** It took the bytes between zones from 273 to 226 for an event, and cost the gateways 1.9 µs, which is more than we had expected. The waits were the same.
+- **Rarer collections are left out.** We had expected them to take a millisecond off the p99. In both quiet pairs they took nothing, for 500 to 900 MiB. The build that we kept, which is *Three* without them, has not been run at full size.

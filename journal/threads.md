@@ -33,3 +33,7 @@ The p99 was 17.2 and 13.1 ms, against 14.5 and 13.2, with up to 0.3% steal. The 
 One pair with 10 to 12% steal had a p99 of 207 ms against 34.
 
 A burst of work on a quiet node now has two threads for up to 50 ms, and all of 32 only after 250. We did not time what that costs a large read, or a surge.
+
+## Later
+
+The rule left a server too few threads for its readers, since it did not count the two that wait in syncs. It [now adds those](disk-and-collector.md#the-regressions).

@@ -24,7 +24,7 @@ driftlab run scenarios/harborline.toml --tls --quiet --set seed=$RANDOM
 
 Every run kept every promise. The start is five times as fast, and the median wait is a millisecond shorter. The ranges of the p99 overlap, so these runs show no gain there.
 
-**Three figures got worse.** In the median run, followers lag twice as long at p99, and reads of history take twice as long. We have not found the cause. The lag
+**Three figures got worse.** In the median run, followers lag twice as long at p99, and reads of history take twice as long. We [found the causes later](../disk-and-collector.md). The lag
 [first grew](../one-rule-for-rounds.md) with the changes to rounds and threads, so those are the first suspects. The disks take a third more bytes, since the record now takes the log's entries too.
 
 ## Two storms
