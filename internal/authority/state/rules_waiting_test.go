@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -106,4 +107,15 @@ func TestAPositionsTimeIsTrustedOnlyPastTheUpgrade(t *testing.T) {
 			t.Errorf("%s at %v: the times after %v are trusted", name, raised, r.m.waitingSince)
 		}
 	}
+}
+
+func TestKnownBugACursorFromBeforeItsInboxPassesForASnapshot(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V7)
+	r.must(&pb.PoolSpec{Name: "tenant/x", Shards: 1})
+	r.must(&pb.SeekRequest{Name: "tenant/x/0", To: &pb.SeekRequest_Cursor{Cursor: []byte("1 1 0" + inbox.SuffixOf("payroll"))}})
+	r.must(&pb.PoolSpec{Name: "payroll", Shards: 1, Inbox: &pb.InboxSpec{}})
+	id, _ := r.m.Lookup("tenant/x/0")
+	_, of := r.m.LatestSnapshot(id)
+	knownbug.Expect(t, of == "payroll", "a cursor whose writer was never checked holds an inbox's age limit back")
 }
