@@ -169,6 +169,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [Names with several addresses, and addresses with several gateways, cost leases](names-and-shared-addresses-cost-leases.md)
 - [Idle clients kept dialling full gateways](python-clients-dial-full-gateways-for-ever.md)
 - [A late handshake for frames brought more dials to a swamped door](late-handshake-for-frames-brings-more-dials.md)
+- [An Error from Java's hook for waits ended the client](error-from-javas-wait-hook-ends-the-client.md)
 
 **State was out of date, or not kept**
 

@@ -48,7 +48,7 @@ public final class ClientBuilder {
   private Duration connectTimeout = Duration.ofSeconds(30);
   private String worker = "";
   private String identityDir = "";
-  private ThreadFactory handlerThreads = Loop.daemons("driftproof-handler");
+  private ThreadFactory handlerThreads;
   private LongSupplier clock;
   private Consumer<Wait> onWait;
 
@@ -213,6 +213,9 @@ public final class ClientBuilder {
     var loop = new Loop();
     var identity = new Identity(loop::help);
     try {
+      if (handlerThreads != null) {
+        loop.startApart();
+      }
       var doors = new Doors(new Network(loop, access, trust, discover, datagrams), seconds);
       double limit = TimeUnit.MILLISECONDS.convert(connectTimeout) / 1e3;
       Waits.resultOrCancel(
@@ -231,7 +234,7 @@ public final class ClientBuilder {
               identity,
               new Unreported(),
               onWait),
-          handlerThreads);
+          handlerThreads == null ? Loop.daemons("driftproof-handler") : handlerThreads);
     } catch (InterruptedException | RuntimeException failure) {
       loop.close();
       identity.close();

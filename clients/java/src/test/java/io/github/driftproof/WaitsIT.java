@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class WaitsIT {
   @Test
@@ -35,6 +37,26 @@ class WaitsIT {
         events += wait.events();
       }
       assertEquals(Map.of("timed", 5, "timed-inbox", 5), heard);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void anErrorFromTheHookCostsNoLease() throws Exception {
+    var calls = new Semaphore(0);
+    ClientBuilder broken =
+        Live.builder()
+            .onWait(
+                wait -> {
+                  calls.release();
+                  throw new NoClassDefFoundError("as the test has asked");
+                });
+    try (Client own = broken.connect();
+        Lease lease = own.acquire("broken-hook")) {
+      for (int seq = 1; seq <= 3; seq++) {
+        assertEquals(seq, lease.append(Message.of("scan")));
+        calls.acquire();
+      }
     }
   }
 }

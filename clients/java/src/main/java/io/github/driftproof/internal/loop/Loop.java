@@ -56,6 +56,7 @@ public final class Loop {
   private boolean stopped;
 
   private volatile boolean closed;
+  private volatile ThreadPoolExecutor ownStarter;
 
   /** The watchdog may see the loop before this is set. */
   private volatile Crew crew;
@@ -87,6 +88,9 @@ public final class Loop {
     }
     crew.waker.prestartCoreThread();
     crew.starter.prestartCoreThread();
+    if (ownStarter != null) {
+      ownStarter.prestartCoreThread();
+    }
   }
 
   public Breaker breaker() {
@@ -236,7 +240,12 @@ public final class Loop {
 
   /** Starts a handler. To start thousands of threads takes long too. */
   public void start(Runnable action) {
-    crew.starter.execute(() -> breaker.run(action));
+    (ownStarter == null ? crew.starter : ownStarter).execute(() -> breaker.run(action));
+  }
+
+  /** Starts its handlers apart from other clients', since the program's factory may block. */
+  public void startApart() {
+    ownStarter = oneAtATime(daemons("driftproof-starter"));
   }
 
   public Callbacks callbacks() {
@@ -304,6 +313,9 @@ public final class Loop {
       thread().execute(this::stop);
     } catch (RejectedExecutionException expected) {
       // Its thread has ended.
+    }
+    if (ownStarter != null) {
+      ownStarter.shutdown();
     }
     closed = true;
     LockSupport.unpark(crew.watchdog);

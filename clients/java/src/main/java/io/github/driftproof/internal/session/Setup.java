@@ -33,7 +33,7 @@ public record Setup(
   private void tell(Wait wait) {
     try {
       onWait.accept(wait);
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       Loop.LOG.log(Level.WARNING, "the hook for waits failed", failure);
     }
   }

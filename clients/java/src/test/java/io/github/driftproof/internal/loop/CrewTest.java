@@ -27,6 +27,12 @@ class CrewTest {
     Loop kept = loops.get(loops.size() - 1);
     List<Loop> mates = loops.stream().filter(loop -> loop.thread() == kept.thread()).toList();
 
+    var started = new CompletableFuture<Void>();
+    mates.get(0).startApart();
+    mates.get(0).start(started::join);
+    kept.start(() -> started.complete(null));
+    started.get();
+
     Channel channel = new LocalChannel();
     kept.thread().register(channel).sync();
     mates.get(0).io(() -> mates.get(0).own(channel));
