@@ -65,7 +65,18 @@ These are single runs on four cores of a busy machine, at 2,000 events/s with no
 | The archiver's and the mergers' looks at the list, in parts of a core | | | Too few to show | 2% |
 | A change of the ledger's list holds apply, in `BenchmarkLongCatalogue` | | | 1.1 to 1.9 ms | 6.9 to 7.9 ms |
 
-A killed server with its data in memory applied the log again within 2.1 s at a year.
+The 9.5 s looked like the lab's own writes, but a restart took 18.7 s. A start synced every file, and so flushed the disk for each empty index. An earlier 2.1 s had hidden that, with its data in memory.
+Those files now get no sync of their own. The first start at a year then took 2.9 s, on 32 cores of a busy host.
+
+Three single runs at full size came last, on that host, and none met its bounds.
+
+| Scenario | Steal | Result |
+| --- | --- | --- |
+| `a-year-old`, for its whole 90 s | About 19%, by the host's count | It was stopped after 175 s, with no report |
+| `short-reads` | 31% | The reads' p99 was 452 ms, and the appends' 772 ms, so it says little |
+| `harborline-steady` for 120 s, with windows of 60 MB, `archive_after` at 10 s and the mock | 2.3% | A server's runs grew steadily to 4.6 GB, so archiving did not keep up. The p99 went from 113 to 145 ms, and the group fell 49 s behind |
+
+No promise was broken in the two that ended. Why the archive fell behind was not looked into. At a twenty-fifth of that load, with windows as much smaller, a server's runs stayed between 20 and 28 MB.
 
 A rule that expired 13 days of a year at once removed 1,100 objects from a follower's list in 72 s, where 0.6.0 deleted 2 in 30 s at ten days. Real indexes take longer to read.
 

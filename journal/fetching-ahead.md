@@ -49,6 +49,7 @@ cores of a busy machine, with data in memory. The two programs took turns.
 So at this size no read waited long behind either, and the turns were left as they are. But the catching up took only 3 to 4 s of the 30, and the rebuild under 2 s, so the last column is nearer to their own p99.
 In a later run at 50,000 events/s and 300 reads a second, 83 of 13,500 reads took over 50 ms. Seven were during the catching up, and 17 during the rebuild, none of them over 70 ms.
 Fifty-six came before either, beside one read of 41,000 events on the same connection, whose turns go in order. So a program should give its long reads a connection of their own.
+The one run at full size [missed the target](a-year-of-objects.md#measured), on a host that took 31% of its time.
 
 ## What is left
 
