@@ -71,3 +71,18 @@ The servers wrote 250 bytes each for an event while their records took the log's
 **The feed in `zone-returns` cannot meet its bound of 5 s.** Its lag counts from when an event was due, and 7% of the events wait for a takeover of up to 11 s. We left the bound as it is.
 
 **The grace period now costs a site's restart nothing that shows.** In `cold-start` all 40,000 workers are killed and start again 2 s later. Their shards were held again within 11.9 s, where the sessions alone last 11.25 s.
+
+## After the readers' fixes
+
+`./driftlab run scenarios/harborline.toml --tls --quiet --set seed=$RANDOM` ran on f9a7e83f and 2493fbb4 in turn, on a VM of 32 cores. Every run kept every promise.
+
+| Commit | Steal, % | p50, p99, ms | Followers' lag, p99 | History, p99 | Start, s | µs an event |
+| --- | --- | --- | --- | --- | --- | --- |
+| f9a7e83f | 4.5 | 12.9, 84.5 | 257 | 50 | 13.7 | 26.8 |
+| 2493fbb4 | 0.50 | 7.0, 18.2 | 25 | 15 | 10.7 | 26.8 |
+| f9a7e83f | 0.07 | 5.9, 12.2 | 36 | 24 | 9.8 | 25.7 |
+| 2493fbb4 | 0.15 | 5.8, 11.9 | 16 | 10 | 9.9 | 26.7 |
+| f9a7e83f | 1.5 | 7.4, 31.0 | 114 | 35 | 10.3 | 26.1 |
+| 2493fbb4 | 0.08 | 6.1, 12.3 | 16 | 11 | 9.6 | 27.0 |
+
+Only one run of the earlier commit was quiet. Beside it, [the two fixes](../disk-and-collector.md) halve the readers' waits, cost about 1 µs an event, and leave the appends' wait as it was. We had feared that the two further threads would add up to 2 ms to its p99.
