@@ -86,3 +86,10 @@ The servers wrote 250 bytes each for an event while their records took the log's
 | 2493fbb4 | 0.08 | 6.1, 12.3 | 16 | 11 | 9.6 | 27.0 |
 
 Only one run of the earlier commit was quiet. Beside it, [the two fixes](../disk-and-collector.md) halve the readers' waits, cost about 1 µs an event, and leave the appends' wait as it was. We had feared that the two further threads would add up to 2 ms to its p99.
+
+`thousand-nodes` ran in the same way. No run lost a healthy lease, on either commit, so these runs do not show that the more frequent renewals are the cure.
+
+| Commit | Steal, % | Healthy waits: p99 and longest, s | Longest takeover, s | Start, s |
+| --- | --- | --- | --- | --- |
+| f9a7e83f | 0.83, 0.79, 0.27 | 2.7, 17.1; 4.3, 16.7; 2.5, 9.1 | 15.7, 12.4, 14.5 | 36, 22, 23 |
+| 2493fbb4 | 0.08, 0.84, 0.16 | 1.0, 6.0; 2.5, 11.8; 1.9, 8.4 | 12.1, 14.4, 14.0 | 28, 30, 29 |
