@@ -32,6 +32,8 @@ func work(args []string) {
 	// Pipelining lets a hot shard store more than one batch in each round trip. It is off because a shard's waits are then recorded only
 	// once it has caught up, which overstates them. Turn it on to time a backlog. See journal/delay-creates-no-work.md.
 	flags.BoolVar(&w.pipelined, "send", false, "driftproof: use Send while more is due, and Append only for the last batch")
+	flags.BoolVar(&w.verbose, "verbose", false, "print the clients' logs, and each wait of over a second")
+	flags.Int64Var(&w.dial, "dial", time.Now().Unix(), "the Unix time at which the workers connect")
 	flags.Int64Var(&w.start, "start", 0, "the Unix time at which events begin")
 	flags.DurationVar(&w.length, "for", time.Minute, "how long events arrive")
 	flags.DurationVar(&w.grace, "grace", 5*time.Second, "how long to wait for answers after that")
@@ -49,7 +51,7 @@ func (w *worker) spawn(workers int, args []string, watch string) {
 	var group sync.WaitGroup
 	group.Go(func() { w.watch(watch) })
 	for i := range workers {
-		own := []string{"-workers=0", fmt.Sprint("-first=", w.index+i), fmt.Sprint("-total=", max(w.total, workers))}
+		own := []string{"-workers=0", fmt.Sprint("-dial=", w.dial), fmt.Sprint("-first=", w.index+i), fmt.Sprint("-total=", max(w.total, workers))}
 		var out bytes.Buffer
 		child := exec.Command(os.Args[0], slices.Concat([]string{"work"}, args, own)...)
 		child.Stdout, child.Stderr = &out, os.Stderr

@@ -15,9 +15,12 @@ import (
 type tally struct {
 	Waits  table[int]    // events, by the second in which they were due and the bucket of their wait
 	Counts table[string] // by kind and second
+	Start  table[string] // by step and tick since the workers began to connect
 	Sums   map[string]float64
 	Cores  map[string]float64 // of the watched processes
 }
+
+const tick = 100 * time.Millisecond
 
 type table[K comparable] map[K]map[int]int
 
@@ -35,7 +38,7 @@ func (t table[K]) addRow(row K, columns map[int]int) {
 }
 
 func newTally() *tally {
-	return &tally{Waits: table[int]{}, Counts: table[string]{}, Sums: map[string]float64{}, Cores: map[string]float64{}}
+	return &tally{Waits: table[int]{}, Counts: table[string]{}, Start: table[string]{}, Sums: map[string]float64{}, Cores: map[string]float64{}}
 }
 
 func (t *tally) add(other *tally) {
@@ -44,6 +47,9 @@ func (t *tally) add(other *tally) {
 	}
 	for kind, seconds := range other.Counts {
 		t.Counts.addRow(kind, seconds)
+	}
+	for step, ticks := range other.Start {
+		t.Start.addRow(step, ticks)
 	}
 	for name, n := range other.Sums {
 		t.Sums[name] += n
@@ -65,15 +71,20 @@ func total(counts map[int]int) (sum int) {
 	return sum
 }
 
-// quantile is in milliseconds.
-func quantile(buckets map[int]int, q float64) float64 {
-	left := q * float64(total(buckets))
-	for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
-		if left -= float64(buckets[bucket]); left <= 0 {
-			return math.Exp((float64(bucket)+0.5)/20) / 1000
+// reached returns the column by which a share of the counts is reached.
+func reached(counts map[int]int, share float64) int {
+	left := share * float64(total(counts))
+	for _, column := range slices.Sorted(maps.Keys(counts)) {
+		if left -= float64(counts[column]); left <= 0 {
+			return column
 		}
 	}
 	return 0
+}
+
+// quantile is in milliseconds.
+func quantile(buckets map[int]int, q float64) float64 {
+	return math.Exp((float64(reached(buckets, q))+0.5)/20) / 1000
 }
 
 // report adds up the hosts' tallies.
@@ -94,6 +105,10 @@ func report(args []string) {
 			fmt.Printf("second %d: %d events, p50 %.1f, p99 %.1f, max %.1f ms, %d granted, %d lost, %d dials\n", second, total(waits),
 				quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1), all.Counts["granted"][second], all.Counts["lost"][second], all.Counts["dials"][second])
 		}
+	}
+	for _, step := range slices.Sorted(maps.Keys(all.Start)) {
+		by := func(share float64) time.Duration { return time.Duration(reached(all.Start[step], share)+1) * tick }
+		fmt.Printf("%d %s: half by %v, 90%% by %v, the last by %v\n", total(all.Start[step]), step, by(0.5), by(0.9), by(1))
 	}
 	sums, events := all.Sums, float64(max(total(whole[0]), 1))
 	fmt.Printf("%.0f workers (%.0f silent), %d events in %.0f waits, %.0f wrong, %d failed, %d leases lost\n",

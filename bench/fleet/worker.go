@@ -25,6 +25,8 @@ type worker struct {
 	batch        int
 	pipelined    bool
 	grace        time.Duration
+	dial         int64
+	verbose      bool
 
 	mu    sync.Mutex
 	tally *tally
@@ -45,12 +47,20 @@ func (w *worker) count(what string) {
 	w.note(func(t *tally) { t.Counts.add(what, w.second(time.Now()), 1) })
 }
 
+// mark notes a step of the start.
+func (w *worker) mark(step string) {
+	w.note(func(t *tally) { t.Start.add(step, int(time.Since(time.Unix(w.dial, 0))/tick), 1) })
+}
+
 func (w *worker) run() {
+	time.Sleep(time.Until(time.Unix(w.dial, 0)))
 	switch w.system {
 	case "driftproof":
 		go w.workInPool()
 	case "relay":
-		w.workOnOwnShards(dialRelay(w.index).append)
+		relay := dialRelay(w.index)
+		w.mark("connected")
+		w.workOnOwnShards(relay.append)
 	case "none":
 		w.workOnOwnShards(func(cursor []byte, events [][]byte, _ bool) (uint64, error) { return firstNumber(cursor, events), nil })
 	default:
@@ -93,6 +103,9 @@ func clientTLS() *tls.Config {
 func (w *worker) workInPool() {
 	ctx := context.Background()
 	config := driftproof.Config{Logger: slog.New(slog.DiscardHandler), TLS: clientTLS()}
+	if w.verbose {
+		config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("worker", w.index)
+	}
 	config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
 		w.count("dials")
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -105,8 +118,14 @@ func (w *worker) workInPool() {
 		log.Print(err)
 		time.Sleep(time.Second)
 	}
+	w.mark("connected")
+	working := sync.OnceFunc(func() { w.mark("working") })
 	log.Print(client.Work(ctx, w.pool, func(l *driftproof.Lease) error {
 		w.count("granted")
+		working()
+		if time.Now().Before(w.begin()) {
+			w.mark("granted")
+		}
 		next := uint64(1)
 		if c := l.Cursor(); c != nil {
 			next = binary.BigEndian.Uint64(c) + 1
@@ -157,6 +176,9 @@ func (w *worker) feed(stop <-chan struct{}, shard int, next uint64, store append
 			continue
 		}
 		now = time.Now()
+		if waited := now.Sub(due(unconfirmed)); w.verbose && waited > time.Second {
+			slog.Info("a long wait", "worker", w.index, "shard", shard, "second", w.second(due(unconfirmed)), "wait", waited)
+		}
 		w.note(func(t *tally) {
 			if t.Sums["appends"]++; seq != first {
 				t.Sums["wrong"]++
