@@ -81,3 +81,11 @@ But the p50 was 96 ms and **the p99 3.5 s.** Followers lagged 5.7 s at p99, and 
 
 The nodes' processes had cores to spare: the leader used 3.5 of 8, an event cost the servers 12.4 µs and the gateways 15.5, and the largest node took 1.8 GiB. A gateway's process used 0.65 of a core, and its VM about 2 with the tunnel.
 The leader kept finding a few gateways much slower than the rest, first those whose hosts took most, and sent their clients away. The leadership moved once. So the rate fits one Raft group, and these VMs cannot show what its wait would be on a real network.
+
+## Three questions for release 0.7.0
+
+The client's sending and its renewals have been rebuilt since 0.6.0 (daddc1d4), and have run only on loopback. There the workers take the nodes' cores, and all servers share one disk.
+
+1. **Does the loss of a quarter of the gateways cost 40,000 real processes a third of what it did in 0.6.0, and no lease?** And where does a calm append's time go? This needs the 51 VMs of the last runs, with both commits on the same ones.
+2. **Do 100,000 workers at a million events a second, in three zones and with a consumer group, start within 20 s and outlast a zone?** Is their p99 a fifth of that of 0.6.0? This needs about 60 VMs, since a tunnel limits what a gateway carries.
+3. **What breaks first when the load rises further?** The same VMs can show that.
