@@ -160,6 +160,7 @@ type hostCommand struct {
 	Record   string        `required:"" placeholder:"DIR" help:"The folder to leave the record in."`
 	Port     int           `default:"7400" help:"The first of 100 ports. Without --tls, they are open to whoever can reach them."`
 	Bind     string        `placeholder:"IP" help:"Listen on this address, such as 0.0.0.0, and not on that of --self."`
+	Zone     string        `placeholder:"NAME" help:"The zone that this host is in. Its nodes and clients are told."`
 	Drain    time.Duration `default:"30s" help:"How long events get to finish."`
 	Linger   time.Duration `default:"10m" help:"How long servers and storage nodes then stay up to be read from."`
 }
@@ -175,7 +176,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	}
 	return lab.RunPart(ctx, s, lab.Part{
 		Self: c.Self, Servers: c.Servers, Storage: c.Storage, Gateways: c.Gateways, Fleet: c.Fleet, Readers: c.Readers, Port: c.Port, Bind: c.Bind,
-		Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
+		Zone: c.Zone, Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
 	}, c.options(c.Dir))
 }
 

@@ -130,6 +130,8 @@ func (h *host) prepare(p *process) (err error) {
 	}
 	if h.scenario.Cluster.Zones > 0 {
 		p.env = append(p.env, zoneEnv+"="+zoneName(p.zone))
+	} else if h.shared != nil && h.shared.Zone != "" {
+		p.env = append(p.env, zoneEnv+"="+h.shared.Zone)
 	}
 	if err := h.prepareInjector(p); err != nil {
 		return err

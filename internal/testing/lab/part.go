@@ -32,6 +32,8 @@ type Part struct {
 	Port int
 	// Bind is the address to listen on, if not Self.
 	Bind string
+	// Zone is the name that this host's nodes and clients are given for their zone, if any.
+	Zone string
 	// TLS turns on TLS and keys.
 	TLS Credentials
 	// Start is when the warm-up starts. Every shard should be held by then.
@@ -122,7 +124,7 @@ func (p *Part) validate(s *scenario.Scenario) error {
 	case len(p.Gateways) == 0 && s.Gateways() > 0:
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
 	case s.Cluster.Zones > 0:
-		return errors.New("cluster.zones works only in a run on one machine: across machines, the network has its own distances")
+		return errors.New("cluster.zones works only in a run on one machine: across machines, the network has its own distances, and --zone names each host's zone")
 	case s.History.HasArchive():
 		return errors.New("an archive, as with history.archive_after or history.bucket_delay, works only in a run on one machine")
 	case s.History.TrimAfter.Duration > 0 && s.Fleet.Shards > check.MostSharedShards:
