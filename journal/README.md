@@ -97,7 +97,7 @@ The last column marks each entry whose design has been replaced since.
 | [a-record-that-cannot-speak](a-record-that-cannot-speak.md) | A record that is missing or has hung, and sets that do not answer after a reboot | |
 | [no-answer-without-the-record](no-answer-without-the-record.md) | Why a server waits for a record that has stopped, and misses one that it never had | |
 | [one-sync-for-each-commit](one-sync-for-each-commit.md) | Syncing the log and the record at once | |
-| [roll-call-after-a-reboot](roll-call-after-a-reboot.md) | When the first leader after a reboot need not wait 6 s | |
+| [roll-call-after-a-reboot](roll-call-after-a-reboot.md) | Why the first leader after a reboot still waits 6 s | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |
 | [spare-passes](spare-passes.md) | Ending a revoked node's passes at once, with no stampede of handshakes | |

@@ -728,3 +728,4 @@ Nobody but the author of the change has checked it.
 | --- | --- |
 | The conformance rule `ReconnectingIsPaced` | Its case and its limit are the same. Two more clients run beside it, except for Go, whose doors hang up later or sooner. The test's network now reads the first byte of a connection that it will drop |
 | `TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox` | Its steps are unchanged, and are in two functions that Java's test shares |
+| `TestAppendsResumeSoonAfterARebootOnceEveryGatewayHasAnswered` and `models/roll.pml` | Gone with [the roll call](roll-call-after-a-reboot.md), whose 2 s they pinned. Its expected failure keeps its steps, and must now pass: `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` |

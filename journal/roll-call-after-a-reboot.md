@@ -7,7 +7,16 @@ and a log that has gone back could not. In the simulation, the first append was 
 
 ## What we chose
 
-From version 7, each mark that a gateway is given has a checksum of the addresses of all the leader's gateways. The new leader goes on after 1.25 s if:
+**The leader still waits 6 s, and the target is missed.** We built the roll call below, which met it, and took it out again. It was not as safe as the wait, and no shorter wait can be:
+in [one case](#what-it-does-not-do) the servers hear just what they would after a plain power cut, while the only node that knows better is yet to call.
+We first kept it, and added that case to the assumptions. That weakened a promise of 0.6.0 to save 4.75 s after a reboot of every server, which is a poor trade.
+`TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` fails with the roll call. [The patch](patches/roll-call-after-a-reboot.diff) has its code, its test and its model.
+
+Counting the machine's uptime toward the 6 s would help after a real reboot. It proves nothing where a server moves to another machine, as in Kubernetes, so we did not build it.
+
+## The roll call
+
+Each mark that a gateway is given has a checksum of the addresses of all the leader's gateways. The new leader goes on after 1.25 s if:
 
 - every mark that a gateway shows has the checksum of the gateways that are linked now,
 - one of those marks is from the last leader in its log, and
@@ -33,7 +42,6 @@ In driftlab, with TLS, two gateways and 20 workers on four cores, all servers lo
 
 One case is heard for 1.25 s that was heard for 6 s. All disks and records go back. Every gateway that answers was cut off from before the images until the reboot, under one leader. The node that knows better
 came only after that cut, and its connections are not reset. The cluster then halts when that node calls, as it does for any later one. Until then the servers hear just what they would after a plain power cut, so no shorter wait can cover it.
-`TestKnownBugAGatewayThatNoOtherNamesIsNotWaitedFor` shows that case, and that the cluster halts when the gateway calls.
 
 ## The model
 

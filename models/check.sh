@@ -73,11 +73,6 @@ for flaw in POLLS_ONLY GATEWAY_ONLY; do
   expect unsafe inquiry FLAW=$flaw
 done
 
-expect safe roll FLAW=NONE ENTRIES=4
-for flaw in NO_MARK ANY_LEADER ONE_MARK COUNTED; do
-  expect unsafe roll FLAW=$flaw ENTRIES=4
-done
-
 expect safe fork FLAW=NONE ENTRIES=5
 for flaw in LOG_END TRUSTS_GUESS SEEN_INDEX; do
   expect unsafe fork FLAW=$flaw ENTRIES=5

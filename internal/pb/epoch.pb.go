@@ -382,9 +382,7 @@ type LogMark struct {
 	// The latest epochs before that one.
 	Ancestors []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// The token floor of the latest recovery. It orders two epochs that know nothing of each other.
-	TokenFloor uint64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
-	// In a mark for a gateway, a checksum of the addresses of all the gateways that the leader then had.
-	Gateways      uint64 `protobuf:"fixed64,6,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	TokenFloor    uint64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,13 +448,6 @@ func (x *LogMark) GetAncestors() []uint64 {
 func (x *LogMark) GetTokenFloor() uint64 {
 	if x != nil {
 		return x.TokenFloor
-	}
-	return 0
-}
-
-func (x *LogMark) GetGateways() uint64 {
-	if x != nil {
-		return x.Gateways
 	}
 	return 0
 }
@@ -562,15 +553,14 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"begun_with\x18\x02 \x01(\v2\x1d.driftproof.internal.RecoveryR\tbegunWith\x127\n" +
 	"\avouched\x18\x03 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\"2\n" +
 	"\x06Reopen\x12(\n" +
-	"\x10longest_lease_ms\x18\x01 \x01(\rR\x0elongestLeaseMs\"\xaa\x01\n" +
+	"\x10longest_lease_ms\x18\x01 \x01(\rR\x0elongestLeaseMs\"\x8e\x01\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\aR\alineage\x12\x1c\n" +
 	"\tancestors\x18\x04 \x03(\x06R\tancestors\x12\x1f\n" +
 	"\vtoken_floor\x18\x05 \x01(\x04R\n" +
-	"tokenFloor\x12\x1a\n" +
-	"\bgateways\x18\x06 \x01(\x06R\bgateways\"e\n" +
+	"tokenFloor\"e\n" +
 	"\x04Halt\x12\x17\n" +
 	"\aseen_by\x18\x01 \x01(\tR\x06seenBy\x120\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +

@@ -35,7 +35,6 @@ type doors struct {
 	carrying  atomic.Bool // see tellOfCarrying
 	diskHangs atomic.Bool // see tellOfHang
 	reached   atomic.Pointer[reached]
-	roll      atomic.Uint64 // see noteRoll
 
 	revocations atomic.Pointer[pb.Revocations] // see tellClients
 
@@ -148,7 +147,6 @@ func (d *doors) notify(notices []wire.Notice) {
 func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
-	r.doors.noteRoll(r.versions().Current())
 	s := r.raft.Load()
 	leads := s.Leading && r.checkVersion() == nil && !r.inquiry.unproven.Load() // a gateway would keep the term of a log that has gone back
 	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.space.isFull(),
@@ -206,8 +204,7 @@ func (r *Replica) serveLink(conn net.Conn, server uint64) {
 		return
 	}
 	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server, zone: hello.GetZone()}, &r.doors
-	l.greeted = hello.GetSeen()
-	if l.seen.Store(l.greeted); r.isAhead(l) {
+	if l.seen.Store(hello.GetSeen()); r.isAhead(l) {
 		return
 	}
 	d.noteZone(l)

@@ -17,10 +17,9 @@ const (
 	briefInquiry = 3 * sets.ReportTimeout
 	// rebootInquiry is for gateways and unlisted nodes, which cannot be polled. A reboot closes none of their connections, so they
 	// call again only once those have timed out: a gateway after 3 s, and a storage node after up to 4 s. The rest is for the
-	// handshakes, the leader's visit and the drift of both clocks.
+	// handshakes, the leader's visit and the drift of both clocks. Those that have answered cannot show that none is missing:
+	// see journal/roll-call-after-a-reboot.md.
 	rebootInquiry = 6 * time.Second
-	// rollCallInquiry is enough once every gateway has answered. It lets any other node call whose connections were reset.
-	rollCallInquiry = 1250 * time.Millisecond
 	// longestInquiry is for single storage nodes that boot more slowly than the servers. No time ends the wait for most nodes of one set.
 	longestInquiry = time.Minute
 )
@@ -28,8 +27,8 @@ const (
 // heard is what a leader has had from the other nodes.
 type heard struct {
 	// rebooted says that neither a witness nor a recovery of the leader's own shows the log to be current.
-	rebooted                    bool
-	allGateways, aSet, allNodes bool
+	rebooted       bool
+	aSet, allNodes bool
 	// inTerm and inAll are how long the server has asked, and longest is how long it waits for single nodes.
 	inTerm, inAll, longest time.Duration
 }
@@ -39,11 +38,7 @@ func (h heard) suffices() bool {
 	if !h.rebooted {
 		return h.allNodes || h.inTerm > briefInquiry
 	}
-	least := rebootInquiry
-	if h.allGateways {
-		least = rollCallInquiry
-	}
-	return h.inTerm > least && h.aSet && (h.allNodes || h.inAll > h.longest)
+	return h.inTerm > rebootInquiry && h.aSet && (h.allNodes || h.inAll > h.longest)
 }
 
 // polls is the part of the controller that knows which storage nodes have answered.
@@ -68,8 +63,6 @@ type inquiry struct {
 	haltedIn atomic.Uint64
 	// checkedIn is the latest term in which the gateways' marks and the record have been looked at.
 	checkedIn atomic.Uint64
-	// presentIn is the term in which every gateway has answered, or 0.
-	presentIn atomic.Uint64
 
 	// mu guards the rest, which says how long this server has asked as the leader.
 	mu             sync.Mutex
@@ -127,7 +120,7 @@ func (q *inquiry) advance(term uint64, now clock.Instant) {
 
 func (q *inquiry) heard(latest *pb.Epoch) heard {
 	ownRecovery := epoch.IsRecovery(latest) && latest.GetTerm() == q.term
-	return heard{rebooted: q.unwitnessed.Load() && !ownRecovery, allGateways: q.presentIn.Load() == q.term,
+	return heard{rebooted: q.unwitnessed.Load() && !ownRecovery,
 		aSet: q.polls.HeardASet(q.term), allNodes: q.polls.HeardAll(), inTerm: q.inTerm, inAll: q.inAll, longest: q.longest}
 }
 
@@ -166,5 +159,5 @@ func (q *inquiry) describe(term uint64) []string {
 			"start them. If every set is gone for good, vouch for a majority of the servers"}
 	}
 	return []string{fmt.Sprintf(sets.Inquires+", and serves nothing until the other nodes have said what they know to be committed: "+
-		"that takes up to %v, or %v while a storage node is silent", rebootInquiry, q.longest)}
+		"that takes %v, or up to %v while a storage node is silent", rebootInquiry, q.longest)}
 }

@@ -17,11 +17,9 @@ func TestWhenALeaderHasHeardEnough(t *testing.T) {
 		{"a restart, and all stay silent", heard{inTerm: briefInquiry + past}, true},
 		{"a reboot, and a gateway may yet call", heard{rebooted: true, aSet: true, allNodes: true, inTerm: rebootInquiry}, false},
 		{"a reboot, and no gateway has called", heard{rebooted: true, aSet: true, allNodes: true, inTerm: rebootInquiry + past}, true},
-		{"a reboot, and an unlisted node may yet call", heard{rebooted: true, allGateways: true, aSet: true, allNodes: true, inTerm: rollCallInquiry}, false},
-		{"a reboot, and all have answered", heard{rebooted: true, allGateways: true, aSet: true, allNodes: true, inTerm: rollCallInquiry + past}, true},
 		{"a reboot, and a node is silent", heard{rebooted: true, aSet: true, inTerm: longestInquiry, inAll: longestInquiry}, false},
 		{"a reboot, and it stays silent over several terms", heard{rebooted: true, aSet: true, inTerm: rebootInquiry + past, inAll: longestInquiry + past}, true},
-		{"a reboot, and no set answers", heard{rebooted: true, allGateways: true, inTerm: time.Hour, inAll: time.Hour}, false},
+		{"a reboot, and no set answers", heard{rebooted: true, inTerm: time.Hour, inAll: time.Hour}, false},
 	} {
 		if row.longest = longestInquiry; row.suffices() != row.want {
 			t.Errorf("%s: it suffices: %v", row.name, !row.want)

@@ -26,14 +26,11 @@ type sighting struct {
 	// seen is from its hello, and nil once this server has led and found that in its log.
 	seen atomic.Pointer[pb.LogMark]
 	told atomic.Pointer[reached]
-	// greeted is that mark for good.
-	greeted *pb.LogMark
 }
 
 // noteReached follows each change of the machine, and reports whether that has a new epoch. It needs r.mu.
 func (r *Replica) noteReached() (newEpoch bool) {
 	now := &reached{r.machine.Epochs(), r.machine.Mark()}
-	now.mark.Gateways = r.doors.roll.Load()
 	return r.doors.reached.Swap(now).chain().ID() != now.epochs.ID()
 }
 
@@ -76,7 +73,6 @@ func (r *Replica) checkGateways() {
 			r.stageReached(l) // it goes with the answer to the next probe
 		}
 	}
-	r.callRoll(links)
 }
 
 // stageReached tells a gateway how far the log has come, with the next frame that it is sent.

@@ -18,7 +18,6 @@ import (
 var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.AdminCheck.to_read":           5,
 	"driftproof.internal.AuthenticateRequest.to_watch": 7,
-	"driftproof.internal.LogMark.gateways":             7,
 	"driftproof.internal.CompareRequest.save":          4,
 	"driftproof.internal.CompareRequest.token":         4,
 	"driftproof.internal.Request.archive_places":       5,

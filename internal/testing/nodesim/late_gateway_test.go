@@ -1,33 +1,13 @@
 package nodesim
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func twoGateways(s *setup) { s.Gateways = 2 }
 
 func (w *world) secondGateway() *node { return w.cluster.nodes[w.setup.Servers+1] }
-
-func TestAppendsResumeSoonAfterARebootOnceEveryGatewayHasAnswered(t *testing.T) {
-	tellWith(t, twoGateways, func(w *world, d dice) {
-		w.withAnIdleSet(d)
-		l := w.acquire(w.cluster.connectTo(w.gateway()), probeShard, time.Minute)
-		w.store(d, l)
-		w.sleep(time.Second)
-		var start func()
-		w.locked(func() { start = w.powerOff(w.cluster.servers()...) })
-		w.sleep(10 * time.Second)
-		start()
-		began := w.observer.Now()
-		w.must(w.appendSome(d, l), "appending")
-		took := w.observer.Now().Sub(began)
-		w.assert(took < 2*time.Second, "the first append took %v", took)
-	})
-}
 
 // The first gateway has seen nothing that the old disks lack, and answers at once.
 func tellOfALateGateway(t *testing.T, beforeImage func(w *world) (afterCut func())) {
@@ -50,7 +30,7 @@ func tellOfALateGateway(t *testing.T, beforeImage func(w *world) (afterCut func(
 	})
 }
 
-func TestTheLeaderWaitsForAGatewayThatAnotherOneNames(t *testing.T) {
+func TestTheLeaderWaitsForAGatewayThatCallsLate(t *testing.T) {
 	tellOfALateGateway(t, func(w *world) func() {
 		w.sleep(time.Second)
 		return func() {}
@@ -75,9 +55,8 @@ func TestAGatewayThatKnowsOnlyAnEarlierLeaderEndsNoWait(t *testing.T) {
 	})
 }
 
-// The second gateway comes only after the first has been cut off, so no mark that the first shows can name it. It is late too.
-func TestKnownBugAGatewayThatNoOtherNamesIsNotWaitedFor(t *testing.T) {
-	var committed atomic.Bool
+// The second gateway comes only after the first has been cut off, so the first cannot know of it. It is late too.
+func TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf(t *testing.T) {
 	tellWith(t, twoGateways, func(w *world, _ dice) {
 		var start func()
 		w.locked(func() { start = w.powerOff(w.secondGateway()) })
@@ -93,13 +72,9 @@ func TestKnownBugAGatewayThatNoOtherNamesIsNotWaitedFor(t *testing.T) {
 		healSecond := w.mute(w.secondGateway().host)
 		w.locked(putBack)
 		healFirst()
-		go func() { committed.Store(w.putPool("on-old-disks") == nil) }()
+		w.expectNoCommit()
 		w.sleep(5 * time.Second)
 		healSecond()
 		w.awaitStatus(halted)
 	})
-	if _, isChild := childSeed(t); !isChild {
-		t.Skip("each run failed as expected")
-	}
-	knownbug.Expect(t, committed.Load(), "servers on old disks commit before they hear a gateway that no other names")
 }
