@@ -15,14 +15,21 @@ The cursor's form was the only evidence, and every writer chooses its cursor.
 
 ## Fix
 
-From version 7, apply refuses a cursor of that form if it names an inbox which the writer's key does not reach. One that was written before the inbox or the upgrade still counts.
-It can only delay a deletion, and the status names it. A strict rule spares no snapshot, so the rules of earlier releases also keep their meaning.
+From version 7, apply refuses a cursor of that form if it names an inbox which the writer's key does not reach. One that was written before its inbox existed could not be checked.
+So an inbox notes the index of its creation, and a snapshot counts only if its stream has been appended to since. A strict rule spares no snapshot, so the rules of earlier releases also keep their meaning.
 
 The first fix left apply alone, and counted a snapshot only if every key that could write its stream also reached the inbox. **That was a loss:** to create a narrower key over a real state's snapshots let retention delete them.
 It asked who could write, where the question was who had written.
 
-A forged cursor of a block can cause a deletion, so from version 7 a pool notes which prefix stored each block's cursor. One that was stored before then is trusted.
+A forged cursor of a block can cause a deletion, so from version 7 a pool notes which prefix stored each block's cursor. One that was stored before then was at first trusted, which left the same loss open
+to a tenant who wrote before the upgrade. To ignore such a cursor would pass a real pool that has been down since. So it now holds a deletion back, and allows none.
+
+## What is left
+
+A cursor from before version 7 can still delay a deletion, and the status names it. The state does not say who stored it, and a key for the whole cluster could have stored any.
+So a forged one and a real one are the same bytes, and we chose to wait for both rather than delete what the real one needs.
 
 ## Test
 
 `TestACursorThatAnotherTenantCanWriteHoldsNoRuleBack` and `TestAStrictRuleAsksBeforeItPassesAStateAndSparesNoSnapshot` in `internal/testing/operations`.
+`TestACursorFromBeforeItsInboxIsNoSnapshot` and `TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed` in `internal/authority`, which failed before.

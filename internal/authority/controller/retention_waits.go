@@ -176,7 +176,7 @@ func allowedOf(view query.Viewer, inbox string, trims []partitionTrim) (allowed 
 		trims = slices.DeleteFunc(trims, func(t partitionTrim) bool { return t.before <= t.first })
 	}
 	needs, err := query.PoolsNeeds(view, inbox)
-	if len(needs) == 0 || err != nil {
+	if !slices.ContainsFunc(needs, func(n query.Need) bool { return n.Sure }) || err != nil {
 		return nil, []query.Reader{{Name: inbox}}, err
 	}
 	if cut(needs); len(trims) > 0 {

@@ -43,6 +43,8 @@ func (r Reader) String() string { return fmt.Sprintf("%s %q", r.Kind, r.Name) }
 type Need struct {
 	Reader
 	From []wire.Seq
+	// Sure says that a key which reaches the inbox has made the pool its reader.
+	Sure bool
 }
 
 // PoolsNeeds returns those of the pools that are known to read an inbox.
@@ -56,14 +58,15 @@ func PoolsNeeds(view Viewer, name string) (needs []Need, err error) {
 	})
 	for i := 0; i < len(pools) && err == nil; i++ {
 		var cursors []string
+		var sure bool
 		_, err = view(func(m *state.Machine) error {
 			if m.InboxReadBy(pools[i]) == name {
-				cursors = m.BlockCursors(pools[i], partitions)
+				cursors, sure = m.BlockCursors(pools[i], partitions), m.SurelyReads(pools[i], name)
 			}
 			return nil
 		})
 		if cursors != nil {
-			need := Need{Reader: Reader{APool, pools[i]}}
+			need := Need{Reader: Reader{APool, pools[i]}, Sure: sure}
 			for block := range partitions {
 				need.From = append(need.From, wire.Seq(blockCursor(cursors, block, inbox.SuffixOf(name)).Handled)+1)
 			}
@@ -119,7 +122,7 @@ func withSnapshot(needs []Need, m *state.Machine, inboxName, stream string, at i
 	}
 	i := slices.IndexFunc(needs, func(n Need) bool { return n.Name == stream[:slash] })
 	if i < 0 {
-		i, needs = len(needs), append(needs, Need{Reader{AState, stream[:slash]}, make([]wire.Seq, len(m.Partitions(inboxName)))})
+		i, needs = len(needs), append(needs, Need{Reader: Reader{AState, stream[:slash]}, From: make([]wire.Seq, len(m.Partitions(inboxName)))})
 	}
 	if from := needs[i].From; int(block) < len(from) {
 		from[block] = wire.Seq(at.Handled) + 1

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -31,10 +33,19 @@ func (m *Machine) inboxNamedBy(p *pool, block uint32) string {
 		return ""
 	}
 	name := m.inboxSummed(c.Sum())
-	if int(block) < len(p.cursorWriters) && !prefix.Covers(prefix.Parse(p.cursorWriters[block]), name+"/") {
+	if int(block) < len(p.cursorWriters) && !reachesInbox(p.cursorWriters[block], name) {
 		return ""
 	}
 	return name
+}
+
+func reachesInbox(writer, name string) bool { return prefix.Covers(prefix.Parse(writer), name+"/") }
+
+// SurelyReads reports whether a key that reaches an inbox has stored a cursor of a pool that reads it. Nothing says who stored one
+// before version 7. So such a cursor may hold a deletion back, but must not allow one.
+func (m *Machine) SurelyReads(pool, name string) bool {
+	return m.InboxReadBy(pool) == name &&
+		slices.ContainsFunc(m.poolsBy[pool].cursorWriters, func(writer string) bool { return writer != "" && reachesInbox(writer, name) })
 }
 
 func (ps *poolTable) inboxSummed(sum uint64) string {
@@ -62,6 +73,8 @@ func (m *Machine) appendSoughtInboxes(b []byte) []byte {
 			for _, writer := range p.cursorWriters {
 				b = appendBytes(b, writer)
 			}
+		} else if p.inbox != nil {
+			b = varint.Append(b, p.inbox.created)
 		}
 	}
 	return b
@@ -74,13 +87,20 @@ func (ld *loader) readSoughtInboxes() {
 			for i := range p.cursorWriters {
 				p.cursorWriters[i] = ld.from.text(wire.MaxNameBytes + 1) // which is the star
 			}
+		} else if p.inbox != nil {
+			p.inbox.created = ld.from.upTo(ld.index)
 		}
 	}
 }
 
 // LatestSnapshot returns what a stream's cursor says, if the stream has the snapshots of the state of a worker that reads an inbox.
+// The writer of a cursor can be checked only once its inbox exists, and each append by name replaces the cursor.
 func (m *Machine) LatestSnapshot(id wire.ShardID) (s inbox.Snapshot, ofInbox string) {
-	return m.snapshotAt(m.Cursor(id))
+	s, ofInbox = m.snapshotAt(m.Cursor(id))
+	if ofInbox != "" && (m.LastAppend(id) < m.poolsBy[ofInbox].inbox.created || m.neverGranted(id, m.shard(id).token)) {
+		return s, ""
+	}
+	return s, ofInbox
 }
 
 func (ps *poolTable) snapshotAt(cursor []byte) (s inbox.Snapshot, ofInbox string) {

@@ -24,6 +24,8 @@ type inboxState struct {
 	producers
 	shape uint32
 	reach string // the name that a producer's key must reach
+	// created is the log index of its creation, or 0 if that was before version 7.
+	created uint64
 }
 
 func (p *pool) makeInbox() {
@@ -68,10 +70,12 @@ func (m *Machine) checkInbox(p *pool, spec *pb.PoolSpec) error {
 }
 
 // putInbox follows checkInbox.
-func (p *pool) putInbox(spec *pb.PoolSpec) {
+func (m *Machine) putInbox(p *pool, spec *pb.PoolSpec) {
 	if p.inbox == nil {
 		p.makeInbox()
-		p.inbox.limit = producersOf(spec)
+		if p.inbox.limit = producersOf(spec); m.has(soughtInboxes) {
+			p.inbox.created = m.index
+		}
 	}
 	p.inbox.limit = max(p.inbox.limit, int(spec.GetInbox().GetProducers()))
 }

@@ -42,7 +42,7 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 		m.setGroupPrefix(p.group, spec.GetGroup().GetPrefix())
 	}
 	if spec.GetInbox() != nil {
-		p.putInbox(spec)
+		m.putInbox(p, spec)
 	}
 	p.dealt().delay = delayOf(spec)
 	m.setByCount(p.dealt(), spec.GetByCount())

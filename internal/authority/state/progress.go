@@ -26,7 +26,8 @@ func (m *Machine) noteCursor(p *pool, block uint32, key uint64) {
 		return
 	}
 	if p.cursorTimes[block] = m.clock.now; m.has(soughtInboxes) {
-		p.cursorWriters[block] = cmp.Or(m.key(key), &pb.Key{Prefix: p.name}).GetPrefix() // a revoked key reached at least the pool
+		writer := cmp.Or(m.key(key), &pb.Key{Prefix: p.name}) // a revoked key reached at least the pool
+		p.cursorWriters[block] = cmp.Or(writer.GetPrefix(), "*")
 	}
 }
 

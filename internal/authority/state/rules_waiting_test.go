@@ -109,13 +109,41 @@ func TestAPositionsTimeIsTrustedOnlyPastTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestKnownBugACursorFromBeforeItsInboxPassesForASnapshot(t *testing.T) {
+func TestACursorFromBeforeItsInboxIsNoSnapshot(t *testing.T) {
 	r := newRig(t)
 	r.m.BeginAt(version.V7)
 	r.must(&pb.PoolSpec{Name: "tenant/x", Shards: 1})
 	r.must(&pb.SeekRequest{Name: "tenant/x/0", To: &pb.SeekRequest_Cursor{Cursor: []byte("1 1 0" + inbox.SuffixOf("payroll"))}})
 	r.must(&pb.PoolSpec{Name: "payroll", Shards: 1, Inbox: &pb.InboxSpec{}})
 	id, _ := r.m.Lookup("tenant/x/0")
-	_, of := r.m.LatestSnapshot(id)
-	knownbug.Expect(t, of == "payroll", "a cursor whose writer was never checked holds an inbox's age limit back")
+	if _, of := reload(t, snapshotOf(r.m)).LatestSnapshot(id); of != "" {
+		t.Errorf("a cursor whose writer was never checked holds the age limit of %q back", of)
+	}
+}
+
+// cursorOfVersion6 has a pool whose cursor names the inbox "payroll", and nothing says which key stored it.
+func cursorOfVersion6(t *testing.T) *rig {
+	r := newRig(t)
+	r.m.BeginAt(version.V6)
+	r.must(&pb.PoolSpec{Name: "payroll", Shards: 1, Inbox: &pb.InboxSpec{}})
+	r.must(&pb.PoolSpec{Name: "tenant/p", Shards: 1, Partitions: 1})
+	r.must(&pb.SeekRequest{Name: "tenant/p/block/0", To: &pb.SeekRequest_Cursor{Cursor: []byte("9" + inbox.SuffixOf("payroll"))}})
+	r.apply(wire.TickEntry(wire.TickCap))
+	r.m.BeginAt(version.V7)
+	return r
+}
+
+func TestACursorFromBeforeTheUpgradeDoesNotShowThatAnInboxHasAReader(t *testing.T) {
+	r := cursorOfVersion6(t)
+	if r.m.InboxReadBy("tenant/p") != "payroll" || r.m.SurelyReads("tenant/p", "payroll") {
+		t.Error("the cursor must hold a deletion back, and must allow none")
+	}
+	r.must(&pb.SeekRequest{Name: "tenant/p/block/0", To: &pb.SeekRequest_Cursor{Cursor: []byte("9")}})
+	if !reload(t, snapshotOf(r.m)).SurelyReads("tenant/p", "payroll") {
+		t.Error("a cursor that a key of the whole cluster has stored is not trusted")
+	}
+}
+
+func TestKnownBugACursorFromBeforeTheUpgradeHoldsAnyInboxBack(t *testing.T) {
+	knownbug.Expect(t, cursorOfVersion6(t).m.InboxReadBy("tenant/p") == "payroll", "a cursor whose writer was never checked holds an inbox's age limit back")
 }

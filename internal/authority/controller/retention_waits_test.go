@@ -1,0 +1,47 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// Any tenant may have stored a cursor before version 7, while the inbox's own pool has yet to start.
+func TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed(t *testing.T) {
+	m := state.New(nil)
+	m.BeginAt(version.V6)
+	apply := func(r *pb.Request) {
+		t.Helper()
+		var out state.Outcome
+		if err := m.Apply(m.Stats().Index+1, wire.CommandsEntry(wire.KindCommands, 0, r), &out); err != nil || out.Responses[0].GetError() != nil {
+			t.Fatal(err, out.Responses)
+		}
+	}
+	handle := func(pool, handled string) {
+		apply(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: pool, Shards: 1, Partitions: 1}}})
+		cursor := &pb.SeekRequest_Cursor{Cursor: []byte(handled + inbox.SuffixOf("in"))}
+		apply(&pb.Request{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: pool + "/block/0", To: cursor}}})
+	}
+	allowed := func() []partitionTrim {
+		view := func(f func(*state.Machine) error) (uint64, error) { return 0, f(m) }
+		trims, _, err := allowedOf(view, "in", []partitionTrim{{first: 1, before: 10}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return trims
+	}
+	apply(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}}}})
+	handle("early", "5")
+	m.BeginAt(version.V7)
+	if trims := allowed(); len(trims) != 0 {
+		t.Errorf("a cursor from before the upgrade allows %v", trims)
+	}
+	handle("late", "9")
+	if trims := allowed(); len(trims) != 1 || trims[0].before != 6 {
+		t.Errorf("the pools have handled 5 and 9 events, and allow %v", trims)
+	}
+}
