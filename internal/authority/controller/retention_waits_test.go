@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -9,6 +10,22 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
 )
+
+func publish(t *testing.T, m *state.Machine, name string, events int) {
+	producer := inbox.IssueID(1, 1)
+	id, _ := inbox.ParseID(producer)
+	to := m.Query(&pb.Request{Body: &pb.Request_FindInbox{FindInbox: &pb.FindInboxRequest{Inbox: name, Producer: producer}}}).GetInbox()
+	at, _ := inbox.Skip(to, id, inbox.Begin(to, 1), nil)
+	coded, _ := inbox.NewCoder(to, id).Code(nil, 0, at, slices.Repeat([]wire.Message{{Subject: "parcel"}}, events))
+	var a wire.Append
+	_, _, _, _ = wire.ParseTagged(coded, &a)
+	var bundle wire.BundleBuilder
+	bundle.Add(&a, nil)
+	var out state.Outcome
+	if err := m.Apply(m.Stats().Index+1, bundle.Finish(nil, 0), &out); err != nil || out.Statuses[0] != wire.Stored {
+		t.Fatal(err, out.Statuses)
+	}
+}
 
 // Any tenant may have stored a cursor before version 7, while the inbox's own pool has yet to start.
 func TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed(t *testing.T) {
@@ -34,7 +51,9 @@ func TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed(t *testing.T) {
 		}
 		return trims
 	}
+	apply(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: &pb.History{Epochs: []*pb.Epoch{{Id: 1}}}}})
 	apply(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}}}})
+	publish(t, m, "in", 9)
 	handle("early", "5")
 	m.BeginAt(version.V7)
 	if trims := allowed(); len(trims) != 0 {

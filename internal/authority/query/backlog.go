@@ -126,7 +126,7 @@ func (r *Readers) backlogs(view Viewer, pool string, reach Reach) (all []*pb.Bac
 	})
 	growth, suffix := r.inboxes.get(name, floor), inbox.SuffixOf(name)
 	for i, p := range partitions {
-		c := blockCursor(cursors, i, suffix)
+		c := blockCursor(cursors, i, p, suffix)
 		wanted := min(wire.Seq(c.Handled)+1, p.Next)
 		next := max(wanted, p.First)
 		b := &pb.Backlog{Inbox: name, Events: uint64(p.Next - next), AgeMs: uint64(growth.age(i, next, now).Milliseconds())}
@@ -149,11 +149,11 @@ func (r *Readers) backlogs(view Viewer, pool string, reach Reach) (all []*pb.Bac
 }
 
 // blockCursor takes it that a block which is missing, or is stopped by its cursor, has handled nothing.
-func blockCursor(cursors []string, block int, suffix string) (c inbox.Cursor) {
+func blockCursor(cursors []string, block int, p state.Partition, suffix string) (c inbox.Cursor) {
 	if block < len(cursors) {
 		c, _ = inbox.ParseCursor([]byte(cursors[block]))
 	}
-	if c.Suffix == inbox.PastEnd || c.Names() && c.Suffix != suffix {
+	if c.Suffix == inbox.PastEnd || wire.Seq(c.Handled) >= p.Next || c.Names() && c.Suffix != suffix {
 		return inbox.Cursor{}
 	}
 	return c

@@ -50,25 +50,25 @@ type Need struct {
 // PoolsNeeds returns those of the pools that are known to read an inbox.
 func PoolsNeeds(view Viewer, name string) (needs []Need, err error) {
 	var pools []string
-	var partitions int
 	_, err = view(func(m *state.Machine) error {
 		_, pools = m.Readers()
-		partitions = len(m.Partitions(name))
 		return nil
 	})
 	for i := 0; i < len(pools) && err == nil; i++ {
 		var cursors []string
+		var partitions []state.Partition
 		var sure bool
 		_, err = view(func(m *state.Machine) error {
 			if m.InboxReadBy(pools[i]) == name {
-				cursors, sure = m.BlockCursors(pools[i], partitions), m.SurelyReads(pools[i], name)
+				partitions = m.Partitions(name)
+				cursors, sure = m.BlockCursors(pools[i], len(partitions)), m.SurelyReads(pools[i], name)
 			}
 			return nil
 		})
 		if cursors != nil {
 			need := Need{Reader: Reader{APool, pools[i]}, Sure: sure}
-			for block := range partitions {
-				need.From = append(need.From, wire.Seq(blockCursor(cursors, block, inbox.SuffixOf(name)).Handled)+1)
+			for block, p := range partitions {
+				need.From = append(need.From, wire.Seq(blockCursor(cursors, block, p, inbox.SuffixOf(name)).Handled)+1)
 			}
 			needs = append(needs, need)
 		}

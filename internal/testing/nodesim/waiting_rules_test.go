@@ -244,3 +244,28 @@ func TestNoRuleTakesTheLatestWholeSnapshot(t *testing.T) {
 		l.finish()
 	})
 }
+
+func TestACursorPastTheEndLetsNoAgeLimitDelete(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		ctx := context.Background()
+		p, c := w.newClient("reader")
+		l := w.newPipeline(c)
+		l.publish(c, 10)
+		work, stop := context.WithTimeout(ctx, time.Second)
+		defer stop()
+		_ = c.WorkBlocks(work, "out", func(b *driftproof.Block) error {
+			return b.ReadInbox("in", func(driftproof.Event) ([]driftproof.Item, error) { return nil, nil })
+		})
+		l.publish(c, 20)
+		p.rest(ctx, 5*time.Second)
+		before, _ := l.bounds("in")
+		w.must(c.Admin().Seek(ctx, "out/block/0", driftproof.SeekOptions{Cursor: []byte("1000")}), "seeking")
+		p.rest(ctx, 5*time.Second)
+		after, _ := l.bounds("in")
+		b, err := c.AcquireBlock(ctx, "out", 0)
+		if err == nil {
+			err = b.ReadInbox("in", func(driftproof.Event) ([]driftproof.Item, error) { return nil, nil })
+		}
+		w.assert(before == 20 && after == 20, "of %d unhandled events %d are left, and the worker says: %v", before, after, err)
+	})
+}
