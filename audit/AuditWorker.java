@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
  */
 public final class AuditWorker {
   private final AtomicLong ids = new AtomicLong();
-  private final CompletableFuture<Long> stop = new CompletableFuture<>();
+  final CompletableFuture<Long> stop = new CompletableFuture<>();
   private final OutputStream records = new FileOutputStream(setting("record"), true);
   private final Duration leaseTime = Duration.ofMillis(Long.parseLong(setting("leaseMs")));
 
@@ -50,6 +50,15 @@ public final class AuditWorker {
 
   /** Takes its settings from system properties. */
   public static void main(String[] arguments) throws IOException {
+    run(AuditWorker::work);
+  }
+
+  /** What a process does with its client, until it is told to stop. */
+  interface Job {
+    void run(AuditWorker worker, Client client) throws InterruptedException;
+  }
+
+  static void run(Job job) throws IOException {
     var worker = new AuditWorker();
     var status = new CompletableFuture<Integer>();
     Runnable tell = () -> worker.stop.complete(now());
@@ -63,7 +72,7 @@ public final class AuditWorker {
     CompletableFuture.delayedExecutor(Long.parseLong(setting("forMs")), TimeUnit.MILLISECONDS)
         .execute(tell);
     try {
-      worker.mayGiveUp(worker::work);
+      worker.mayGiveUp(() -> worker.connect(job));
       worker.record("stop");
       status.complete(0);
     } catch (InterruptedException | RuntimeException failure) {
@@ -75,24 +84,24 @@ public final class AuditWorker {
     System.exit(status.join());
   }
 
-  private static String setting(String name) {
+  static String setting(String name) {
     return System.getProperty("audit." + name);
   }
 
-  private static long now() {
+  static long now() {
     return Duration.between(Instant.EPOCH, Instant.now()).toNanos();
   }
 
-  private static int between(int least, int most) {
+  static int between(int least, int most) {
     return ThreadLocalRandom.current().nextInt(least, most + 1);
   }
 
-  private String newId() {
+  String newId() {
     return setting("who") + "." + ids.incrementAndGet();
   }
 
   /** Writes one line of JSON, with the given names and values. */
-  private void record(String kind, Object... fields) {
+  void record(String kind, Object... fields) {
     var line =
         new StringBuilder(
             "{\"Kind\":" + json(kind) + ",\"Who\":" + json(setting("who")) + ",\"At\":" + now());
@@ -107,7 +116,7 @@ public final class AuditWorker {
   }
 
   private static String json(Object value) {
-    if (value instanceof Number || value instanceof Collection) {
+    if (value instanceof Number || value instanceof Boolean || value instanceof Collection) {
       return value.toString();
     }
     var text = new StringBuilder("\"");
@@ -354,6 +363,14 @@ public final class AuditWorker {
     }
   }
 
+  static Map<String, ? extends Collection<?>> spansOf(Iterable<Event> events) {
+    Map<String, Deque<Span>> streams = new LinkedHashMap<>();
+    for (Event event : events) {
+      Span.of(event).addTo(streams.computeIfAbsent(event.shard(), unused -> new ArrayDeque<>()));
+    }
+    return streams;
+  }
+
   private void readShare(Share share) throws InterruptedException {
     record("grant", "Shard", share.name(), "Token", share.token());
     watch(share);
@@ -362,30 +379,23 @@ public final class AuditWorker {
     share.forEachPage(
         page -> {
           long count = pages.incrementAndGet();
-          Map<String, Deque<Span>> streams = new LinkedHashMap<>();
-          page.events()
+          spansOf(page.events())
               .forEach(
-                  event ->
-                      Span.of(event)
-                          .addTo(
-                              streams.computeIfAbsent(
-                                  event.shard(), unused -> new ArrayDeque<>())));
-          streams.forEach(
-              (shard, spans) ->
-                  record(
-                      "read",
-                      "Pass",
-                      turn,
-                      "Share",
-                      share.name(),
-                      "Token",
-                      share.token(),
-                      "Count",
-                      count,
-                      "Shard",
-                      shard,
-                      "Spans",
-                      spans));
+                  (shard, spans) ->
+                      record(
+                          "read",
+                          "Pass",
+                          turn,
+                          "Share",
+                          share.name(),
+                          "Token",
+                          share.token(),
+                          "Count",
+                          count,
+                          "Shard",
+                          shard,
+                          "Spans",
+                          spans));
         });
   }
 
@@ -403,7 +413,8 @@ public final class AuditWorker {
   }
 
   private void keepSteady(Client client) throws InterruptedException {
-    try (Lease lease = client.acquire(setting("steady"))) {
+    while (!stop.isDone()) {
+      Lease lease = client.acquire(setting("steady"));
       write(lease, 0, stop::isDone);
       if (!stop.isDone()) {
         record("lost", "Shard", lease.name(), "Token", lease.token());
@@ -411,7 +422,7 @@ public final class AuditWorker {
     }
   }
 
-  private void mayGiveUp(Holding.Task<RuntimeException> task) throws InterruptedException {
+  void mayGiveUp(Holding.Task<RuntimeException> task) throws InterruptedException {
     try {
       task.run();
     } catch (DriftproofException failure) {
@@ -422,29 +433,33 @@ public final class AuditWorker {
     }
   }
 
-  private void work() throws InterruptedException {
+  private void connect(Job job) throws InterruptedException {
     ClientBuilder builder =
         Client.builder()
             .lease(leaseTime)
             .worker(setting("name"))
             .connectTimeout(Duration.ofHours(1));
     try (Client client = builder.clock(() -> System.nanoTime() / 10 * 9).connect()) {
-      if (setting("steady") != null) {
-        keepSteady(client);
-        return;
-      }
-      List<Worker> workers =
-          List.of(
-              client.work(setting("pool"), lease -> write(lease, 0, () -> false)),
-              client.workBlocks(setting("blockPool"), this::writeBlock),
-              client.consume(setting("group"), this::readShare));
-      workers.forEach(worker -> stop.thenRun(worker::stop));
-      while (!stop.isDone()) {
-        compete(client);
-      }
-      for (Worker worker : workers) {
-        mayGiveUp(worker::await);
-      }
+      job.run(this, client);
+    }
+  }
+
+  private void work(Client client) throws InterruptedException {
+    if (setting("steady") != null) {
+      keepSteady(client);
+      return;
+    }
+    List<Worker> workers =
+        List.of(
+            client.work(setting("pool"), lease -> write(lease, 0, () -> false)),
+            client.workBlocks(setting("blockPool"), this::writeBlock),
+            client.consume(setting("group"), this::readShare));
+    workers.forEach(worker -> stop.thenRun(worker::stop));
+    while (!stop.isDone()) {
+      compete(client);
+    }
+    for (Worker worker : workers) {
+      mayGiveUp(worker::await);
     }
   }
 }

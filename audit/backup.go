@@ -150,5 +150,10 @@ func (c *cluster) restore(file string) (err error) {
 	n.calmDown(20)
 	stop(syscall.SIGTERM, n.workers...)
 	n.findLoss()
+	if c.hasRelays { // the backup must have all that their readers still need
+		if err := n.finishRelays(); err != nil {
+			return err
+		}
+	}
 	return n.readBack()
 }

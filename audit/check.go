@@ -121,6 +121,7 @@ func (c *checker) checkCluster() {
 	c.checkReady()
 	c.checkRetention()
 	c.checkInbox()
+	c.checkCopies()
 }
 
 func (c *checker) summarize() {

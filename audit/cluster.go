@@ -34,6 +34,7 @@ type cluster struct {
 	machines, gateways, workers, bystanders []*process
 	// The flooder and the steady workers that watch it run only after the faults.
 	flooder       *process
+	overloader    *process // floods during faults
 	floodWatchers []*process
 	// servers are the machines that are members: all but one. They belong to the track that strikes them.
 	servers []*process
@@ -49,8 +50,9 @@ type cluster struct {
 	// nodeFlags go to every server and storage node.
 	nodeFlags []string
 	// spoiled says that a disk was tampered with, or members changed, since all copies were last compared.
-	spoiled atomic.Bool
-	secret  *secret
+	spoiled   atomic.Bool
+	secret    *secret
+	hasRelays bool
 }
 
 func (c *cluster) path(parts ...string) string {

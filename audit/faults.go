@@ -99,11 +99,11 @@ func (t *track) play(ctx context.Context, from []*process) {
 	}
 }
 
-// playRounds strikes the servers and a storage set at once, and then lets the cluster recover, until ctx ends.
-func (c *cluster) playRounds(ctx context.Context, seed uint64, onServers, onSets []fault) error {
+// playRounds strikes the servers and a storage set at once, and then lets the cluster recover, until ctx ends or the rounds are over.
+func (c *cluster) playRounds(ctx context.Context, seed uint64, rounds int, onServers, onSets []fault) error {
 	servers, sets := c.track(seed, "servers"), c.track(seed, "sets")
 	nextOnServers, nextOnSets := servers.deal(onServers), sets.deal(onSets)
-	for sleep(ctx, between(servers.rng, 100, 800)) {
+	for ; rounds > 0 && sleep(ctx, between(servers.rng, 100, 800)); rounds-- {
 		var round sync.WaitGroup
 		var first, second fault
 		if len(onServers) > 0 {
@@ -250,13 +250,18 @@ func (c *cluster) setClock(p *process, args ...string) {
 	}
 }
 
-// drift leaves a clock at an edge of the bound, mostly the dangerous one, with its wall time hours off.
-func (t *track) drift(p *process) {
-	rate := -0.1
-	if slices.Contains(t.machines, p) != (t.rng.IntN(4) == 0) {
-		rate = 0.1
+// drift leaves clocks at an edge of the bound, mostly the dangerous one, with their wall times hours off.
+func (t *track) drift(processes ...*process) {
+	var setting sync.WaitGroup
+	for _, p := range processes {
+		rate := -0.1
+		if slices.Contains(t.machines, p) != (t.rng.IntN(4) == 0) {
+			rate = 0.1
+		}
+		offset := fmt.Sprintf("--offset=%dh", t.rng.IntN(13)-6)
+		setting.Go(func() { t.setClock(p, "--thaw", fmt.Sprint("--rate=", rate), offset) })
 	}
-	t.setClock(p, "--thaw", fmt.Sprint("--rate=", rate), fmt.Sprintf("--offset=%dh", t.rng.IntN(13)-6))
+	setting.Wait()
 }
 
 // wildClock takes clocks outside the bound. Half of the time it also cuts the victims off, so that a holder

@@ -35,6 +35,27 @@ func (c *cluster) floodFor(d time.Duration) {
 	stop(syscall.SIGTERM, c.floodWatchers...)
 }
 
+// strikeOverloaded strikes the processes of servers, storage nodes and gateways during a flood. All clients go on, and
+// leases of 10 s must survive.
+func (c *cluster) strikeOverloaded(ctx context.Context, d time.Duration) error {
+	c.setClock(c.overloader, "--reset")
+	c.overloader.start()
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	targets := [][]*process{c.servers, c.gateways}
+	for _, set := range c.sets {
+		targets = append(targets, set.nodes)
+	}
+	var group sync.WaitGroup
+	for _, from := range targets {
+		group.Go(func() { c.track(c.seed, "overloaded "+from[0].name).play(ctx, from) })
+	}
+	c.track(c.seed, "overload").note("overload")
+	group.Wait()
+	c.overloader.stop(syscall.SIGTERM)
+	return c.awaitHealth()
+}
+
 // watchersHold asks the service whether each of the flood's steady workers holds its shard, under the first grant.
 func (c *cluster) watchersHold() error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)

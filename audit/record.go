@@ -29,8 +29,9 @@ const (
 	kindResult    kind = "result"    // Batch, Outcome, Note; Seq, unless the batch is a block's
 	kindBatch     kind = "batch"     // Shard names a block; Token, Batch, Cursor; Seq counts the grant's batches. Its parts are sends
 	kindConsumed  kind = "consumed"  // every share of the group has caught up, after all writing had stopped
-	kindPublished kind = "published" // Producer: its events below Seq were confirmed
-	kindFound     kind = "found"     // Seq is a subject, and Found has the events with it, by producer; Began
+	kindPublished kind = "published" // Producer: its events below Seq were confirmed. Shard names a relay, if they went to one
+	kindCopied    kind = "copied"    // Shard is a relay's partition, which ends at Seq and has lost Count events to its limit. Its copy has Copied
+	kindFound     kind = "found"     // Seq is a subject, and Found has the events with it, by producer; Began; Shard, as above
 	kindRead      kind = "read"      // Pass, Shard, Spans, Began, Complete, Final; Seq is where the pass must start
 	kindDescribe  kind = "describe"  // Shard, Token, Seq, Cursor, Began
 	kindRevoke    kind = "revoke"    // Shard, Token: the service confirmed the revoke
@@ -90,6 +91,7 @@ type entry struct {
 	Final    bool                 `json:",omitempty"`
 	Producer string               `json:",omitempty"`
 	Found    map[string][]stretch `json:",omitempty"`
+	Copied   []stretch            `json:",omitempty"`
 	Check    string               `json:",omitempty"`
 	Note     string               `json:",omitempty"`
 }

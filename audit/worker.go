@@ -25,11 +25,13 @@ type workerCmd struct {
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
 	Batch uint64        `default:"20" help:"The most events in a Go worker's batch."`
 	Languages
-	Steady bool          `help:"Has a python, typescript or java worker do as a steady one does."`
-	Final  bool          `help:"Has a finder end once it has read each subject."`
-	Large  float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
-	Seed   uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
-	For    time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
+	Steady  bool          `help:"Has a python, typescript or java worker do as a steady one does."`
+	Relay   bool          `help:"Has a go, python, typescript or java worker publish to the relays and copy them. It needs a key with no prefix."`
+	Earlier bool          `help:"Keeps a worker to what release 0.6.0 may do after the upgrade."`
+	Final   bool          `help:"Has a finder end once it has read each subject, and a go relay once it has copied and read all that was published."`
+	Large   float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
+	Seed    uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
+	For     time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
 }
 
 func (w *workerCmd) Run(ctx context.Context) error {
@@ -48,6 +50,11 @@ func (w *workerCmd) Run(ctx context.Context) error {
 		"blocks": w.workBlocks, "consumer": w.consume, "flood": w.flood, "seeker": w.workSeeker, "feeds": w.interruptFeeds,
 		"producer": w.produce, "finder": w.find,
 	}[w.Kind]
+	if w.Relay && w.Final {
+		work = w.finishRelays
+	} else if w.Relay {
+		work = w.relay
+	}
 	err := work(ctx)
 	if interrupted := ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable); err != nil && !errors.Is(err, ctx.Err()) && !interrupted {
 		w.rec.probe("worker-errors", false, "%v", err)

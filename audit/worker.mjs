@@ -101,9 +101,9 @@ async function writeBlock(block) {
 }
 
 // Joins events as payload.go does. To keep up, it checks the bytes of only each span's first.
-function spansOf(page) {
+function spansOf(events) {
   const streams = {};
-  for (const event of page.events) {
+  for (const event of events) {
     const data = event.data.toString();
     const [batch, number] = data.split(" ", 2);
     const [Index, spans] = [Number(number), (streams[event.shard] ??= [])];
@@ -124,7 +124,7 @@ async function readShare(share) {
   let Count = 0;
   for await (const page of share.pages()) {
     Count++;
-    for (const [Shard, Spans] of Object.entries(spansOf(page))) record("read", { Pass, Share, Token: share.token, Count, Shard, Spans });
+    for (const [Shard, Spans] of Object.entries(spansOf(page.events))) record("read", { Pass, Share, Token: share.token, Count, Shard, Spans });
   }
 }
 
@@ -164,12 +164,89 @@ async function mayGiveUp(work) {
   }
 }
 
+// A relay does as worker_relay.go does, and also reads the pool's streams.
+async function sendUpTo(producer, Shard, end, forged = 0) {
+  for (let n = producer.next; n < end; n++) {
+    await producer.send({ subject: String(n % settings.subjects), data: n === forged ? "forged 0" : `${producer.id} ${n}` });
+  }
+  await producer.flush();
+  if (!forged) record("published", { Shard, Producer: producer.id, Seq: end });
+}
+
+async function replay(client, inbox) {
+  const [id, part] = [newID(), between(2, 41)];
+  const whole = part + between(0, 19);
+  for (const end of [part, whole]) await sendUpTo(await client.producer(inbox, { id }), inbox, end);
+  try {
+    await sendUpTo(await client.producer(inbox, { id }), inbox, whole + between(0, 2), between(1, whole - 1));
+    record("probe", { Check: "inbox-forged", Note: `other events were confirmed under the numbers of ${id}` });
+  } catch (error) {
+    if (error.code !== "conflict") throw error;
+    record("probe", { Check: "inbox-forged" });
+  }
+}
+
+async function publish(client, inbox, named) {
+  while (!stop.aborted) {
+    const Began = now();
+    try {
+      const producer = await client.producer(inbox, named ? { id: settings.name, resume: true } : {});
+      while (!stop.aborted) {
+        await sleep(50);
+        await sendUpTo(producer, inbox, producer.next + between(1, 20));
+        if (named && between(0, 19) === 0) await replay(client, inbox);
+      }
+    } catch (error) {
+      if (error.code !== "conflict") throw error;
+      record("upset", { Began, Check: "worker-errors", Note: String(error) });
+    }
+  }
+}
+
+async function copy(block) {
+  try {
+    await block.readInbox(settings.relays[0], ({ subject, data, seq }) => ({ shard: block.first, subject, data: `${data} ${seq}` }));
+    record("probe", { Check: "relay" });
+  } catch (error) {
+    record("probe", { Check: "relay", Note: ["lost", "closed"].includes(error.code) ? "" : String(error) });
+    throw error;
+  }
+}
+
+async function readEnds(client) {
+  while (!stop.aborted) {
+    await sleep(100);
+    const [Began, Shard, events] = [now(), `${settings.pool}/${between(0, settings.poolShards - 1)}`, []];
+    for await (const event of client.read(Shard, { last: between(1, 40) })) events.push(event);
+    record("read", { Pass: newID(), Began, Shard, Spans: spansOf(events)[Shard] ?? [], Complete: true });
+  }
+}
+
+async function followFeed(client) {
+  const [Pass, options] = [newID(), { prefix: `${settings.pool}/`, fromNow: true, follow: true, share: { index: between(0, 3), of: 4 }, signal: stop }];
+  try {
+    for await (const page of client.feed(options)) {
+      for (const [Shard, Spans] of Object.entries(spansOf(page.events))) record("read", { Pass, Shard, Spans, Note: "feed" });
+    }
+  } catch (error) {
+    if (!stop.aborted) throw error;
+  }
+}
+
+function relay(client) {
+  const [plain, counted] = settings.relays;
+  const copying = mayGiveUp(client.workBlocks(plain + settings.copySuffix, copy, { signal: stop }));
+  return Promise.all([copying, publish(client, plain, !settings.earlier), publish(client, counted, false), readEnds(client), followFeed(client)]);
+}
+
 process.on("uncaughtExceptionMonitor", (error) => record("probe", { Check: "worker-errors", Note: String(error) }));
 
 const slowClock = () => performance.now() * 0.9;
 const client = await Client.connect({ leaseMs: settings.leaseMs, worker: settings.name, clock: slowClock, connectTimeoutMs: 3_600_000 });
 if (settings.steady) {
   await keepSteady(client);
+} else if (settings.relay) {
+  await relay(client);
 } else {
   const jobs = [
     client.work(settings.pool, (lease) => write(lease), { signal: stop }),

@@ -111,10 +111,10 @@ async def write_block(block):
         await asyncio.sleep((position - first) / SETTINGS["rate"] / len(block.shards))
 
 
-def spans_of(page):
+def spans_of(events):
     """Joins events as payload.go does. To keep up, it checks the bytes of only each span's first."""
     streams = {}
-    for event in page.events:
+    for event in events:
         name, number, _ = event.data.split(b" ", 2)
         batch, index, spans = name.decode(), int(number), streams.setdefault(event.shard, [])
         last = spans[-1] if spans else {"Batch": None}
@@ -131,7 +131,7 @@ async def read_share(share):
     granted(name, share, b"")
     async for page in share.pages():
         count += 1
-        for shard, spans in spans_of(page).items():
+        for shard, spans in spans_of(page.events).items():
             record("read", Pass=turn, Share=name, Token=share.token, Count=count, Shard=shard, Spans=spans)
 
 
@@ -152,7 +152,8 @@ async def compete(client, stop):
 
 
 async def keep_steady(client, stop):
-    async with await client.acquire(SETTINGS["steady"]) as lease:
+    while not stop.is_set():
+        lease = await client.acquire(SETTINGS["steady"])
         await write(lease, over=stop.is_set)
         if not stop.is_set():
             record("lost", Shard=lease.shard, Token=lease.token)
@@ -172,6 +173,89 @@ async def may_give_up(call, stop):
         record("gave up", Began=await told, Lease=SETTINGS["leaseMs"] * 1_000_000)
 
 
+# A relay does as worker_relay.go does, and also reads the pool's streams.
+
+
+async def send_up_to(producer, inbox, end, forged=0):
+    for n in range(producer.next, end):
+        await producer.send(driftproof.Message(str(n % SETTINGS["subjects"]), b"forged 0" if n == forged else f"{producer.id} {n}".encode()))
+    await producer.flush()
+    if not forged:
+        record("published", Shard=inbox, Producer=producer.id, Seq=end)
+
+
+def is_conflict(error):
+    return isinstance(getattr(error, "reason", error), driftproof.ConflictError)
+
+
+async def replay(client, inbox):
+    name, part = new_id(), random.randint(2, 41)
+    whole = part + random.randint(0, 19)
+    for end in part, whole:
+        await send_up_to(await client.producer(inbox, id=name), inbox, end)
+    try:
+        await send_up_to(await client.producer(inbox, id=name), inbox, whole + random.randint(0, 2), random.randint(1, whole - 1))
+        record("probe", Check="inbox-forged", Note=f"other events were confirmed under the numbers of {name}")
+    except driftproof.DriftproofError as error:
+        if not is_conflict(error):
+            raise
+        record("probe", Check="inbox-forged")
+
+
+async def publish(client, inbox, named):
+    while True:
+        began = time.time_ns()
+        try:
+            producer = await (client.producer(inbox, id=SETTINGS["name"], resume=True) if named else client.producer(inbox))
+            while True:
+                await asyncio.sleep(0.05)
+                await send_up_to(producer, inbox, producer.next + random.randint(1, 20))
+                if named and random.randrange(20) == 0:
+                    await replay(client, inbox)
+        except driftproof.DriftproofError as error:
+            if not is_conflict(error):
+                raise
+            record("upset", Began=began, Check="worker-errors", Note=str(error))
+
+
+async def copy(block):
+    def place(event):
+        return [(block.shards[0], driftproof.Message(event.subject, b"%s %d" % (event.data, event.seq)))]
+
+    try:
+        await block.read_inbox(SETTINGS["relays"][0], place)
+        record("probe", Check="relay")
+    except driftproof.DriftproofError as error:
+        excused = isinstance(getattr(error, "reason", error), (driftproof.LostError, driftproof.ClosedError))
+        record("probe", Check="relay", Note="" if excused else repr(error))
+        raise
+
+
+async def read_ends(client):
+    while True:
+        await asyncio.sleep(0.1)
+        began, shard = time.time_ns(), f"{SETTINGS['pool']}/{random.randrange(SETTINGS['poolShards'])}"
+        events = [event async for event in client.read(shard, last=random.randint(1, 40))]
+        record("read", Pass=new_id(), Began=began, Shard=shard, Spans=spans_of(events).get(shard, []), Complete=True)
+
+
+async def follow_feed(client):
+    turn = new_id()
+    async for page in client.feed(SETTINGS["pool"] + "/", from_now=True, follow=True, shares=4, share=random.randrange(4)):
+        for shard, spans in spans_of(page.events).items():
+            record("read", Pass=turn, Shard=shard, Spans=spans, Note="feed")
+
+
+async def relay(client, stop):
+    plain, counted = SETTINGS["relays"]
+    async with asyncio.TaskGroup() as group:
+        endless = [publish(client, plain, not SETTINGS["earlier"]), publish(client, counted, False), read_ends(client), follow_feed(client)]
+        tasks = [group.create_task(job) for job in endless]
+        await may_give_up(client.work_blocks(plain + SETTINGS["copySuffix"], copy, stop=stop), stop)
+        for task in tasks:
+            task.cancel()
+
+
 def slow_clock():
     return time.clock_gettime(time.CLOCK_BOOTTIME) * 0.9
 
@@ -180,6 +264,8 @@ async def work(stop):
     async with driftproof.Client(lease=SETTINGS["leaseMs"] / 1000, worker=SETTINGS["name"], clock=slow_clock, connect_timeout=3600) as client:
         if "steady" in SETTINGS:
             await keep_steady(client, stop)
+        elif SETTINGS["relay"]:
+            await relay(client, stop)
         else:
             jobs = [
                 client.work(SETTINGS["pool"], write, stop=stop),

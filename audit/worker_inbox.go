@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -96,16 +98,16 @@ func (w *workerCmd) find(ctx context.Context) error {
 	}
 	defer client.Close()
 	for i := uint64(0); err == nil && (i < subjects || !w.Final); i++ {
-		if err = w.findSubject(ctx, client, i%subjects); !w.Final {
+		if err = w.findSubject(ctx, client, "", inboxName, i%subjects); !w.Final {
 			sleep(ctx, 200*time.Millisecond)
 		}
 	}
 	return err
 }
 
-func (w *workerCmd) findSubject(ctx context.Context, client *driftproof.Client, subject uint64) error {
-	found := entry{Kind: kindFound, Began: now(), Seq: subject, Found: map[string][]stretch{}}
-	for page, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: inboxName, Subject: fmt.Sprint(subject)}) {
+func (w *workerCmd) findSubject(ctx context.Context, client *driftproof.Client, relay, streams string, subject uint64) error {
+	found := entry{Kind: kindFound, Shard: relay, Began: now(), Seq: subject, Found: map[string][]stretch{}}
+	for page, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: streams, Subject: fmt.Sprint(subject)}) {
 		if err != nil {
 			return err
 		}
@@ -113,11 +115,7 @@ func (w *workerCmd) findSubject(ctx context.Context, client *driftproof.Client, 
 			var producer string
 			var n uint64
 			_, _ = fmt.Sscan(string(e.Data), &producer, &n) // the check refuses the number 0
-			if had := found.Found[producer]; len(had) > 0 && had[len(had)-1].Last+subjects == n {
-				had[len(had)-1].Last = n
-			} else {
-				found.Found[producer] = append(had, stretch{n, n})
-			}
+			found.Found[producer] = join(found.Found[producer], n, subjects)
 		}
 	}
 	w.rec.add(found)
