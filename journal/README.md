@@ -302,4 +302,4 @@ The last column marks each entry whose design has been replaced since.
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
-| [manual](manual.md) | Numbering the releases, one advisory for past losses, and what following the runbook showed | |
+| [manual](manual.md) | One advisory for past losses, what running the steps showed, and what bounds the length of each page | |
