@@ -107,9 +107,9 @@ Tests had run some blocks of nine pages, and none of the manual's Go code.
 | `TestTheManualsCommandsRun` | Runs each page's `driftproof` lines against a cluster of its own |
 | `TestTheManualNamesOnlyCommandsAndFlagsThatExist` | Checks the commands in the running text too, and in the changelog |
 | Package `testing/manual` | Holds each block of Go word for word, runs it, and fails if a page differs |
-| `TestTheGuidesPythonAndTypeScript`, `TestTheGuidesPublishWithCurl` | Run the guide's other code as it stands |
+| `TestTheGuidesPythonAndTypeScript`, `TestJavaManualRecordsWaits`, `TestTheGuidesPublishWithCurl` | Run the other pages' code as it stands |
 
 They found two faults: Python's example for waits never connected its client, and the page on security limited a key that it had just revoked.
 
 Some blocks are still not run as they stand. Those that change members, sets or certificates name other hosts, and older tests take the same steps with local addresses. The lines that install
-software, those of systemd, driftlab and `driftproof-export`, and Java's example for waits are not read from their pages. The examples for OpenTelemetry run against a stand-in.
+software, and those of systemd, driftlab and `driftproof-export`, are not read from their pages. The examples for OpenTelemetry run against a stand-in.

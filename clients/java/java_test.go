@@ -85,3 +85,32 @@ func TestJavaManualCompilesAndPrintsWhatItSays(t *testing.T) {
 		t.Fatalf("it printed\n%s\nand not\n%s", got, want.String())
 	}
 }
+
+// The two records stand in for OpenTelemetry's meter and histogram.
+func TestJavaManualRecordsWaits(t *testing.T) {
+	page, err := os.ReadFile("../../docs/operate/monitoring.md")
+	must(t, err)
+	source := filepath.Join(t.TempDir(), "Waits.java")
+	must(t, os.WriteFile(source, []byte(`
+		import io.github.driftproof.*;
+		class Waits {
+			record DoubleHistogram(java.util.concurrent.CompletableFuture<Double> first) {
+				void record(double value) { first.complete(value); }
+			}
+			record Meter() {
+				Meter histogramBuilder(String name) { return this; }
+				Meter setUnit(String unit) { return this; }
+				DoubleHistogram build() { return new DoubleHistogram(new java.util.concurrent.CompletableFuture<>()); }
+			}
+			public static void main(String[] arguments) throws Exception {
+				Meter meter = new Meter();
+				`+regexp.MustCompile("(?s)```java\n(.*?)```").FindStringSubmatch(string(page))[1]+`
+				client.acquire("dock-9").append(Message.of("loaded"));
+				System.out.print(waits.first().join() > 0);
+				client.close();
+			}
+		}`), 0o600))
+	if got := run(t, driftprooftest.New(t, secure), jvm.Command(t, source)); got != "true" {
+		t.Fatalf("it printed %q", got)
+	}
+}
