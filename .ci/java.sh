@@ -16,6 +16,7 @@ export JAVA_PROGRAMS=$java_project/example/target
     cp -r examples/java/{pom.xml,.mvn,src} "$java_project/example" &&
     (cd clients/java && "${maven[@]}" install org.apache.maven.plugins:maven-dependency-plugin:3.5.0:copy-dependencies \
       "-DoutputDirectory=$JAVA_PROGRAMS/test-lib") &&
+    grep -q META-INF/LICENSE clients/java/target/driftproof-*.jar &&
     (cd "$java_project/example" && "${maven[@]}" package) &&
     cp -r clients/java/target/test-classes "$JAVA_PROGRAMS" &&
     javac -Xlint:all,-path -Werror -cp "$JAVA_PROGRAMS/lib/*" -d "$JAVA_PROGRAMS/test-classes" audit/*.java bench/languages/*.java &&

@@ -22,5 +22,6 @@ export TYPESCRIPT_PROGRAMS=$typescript_project/dist
     awk '/^```/ { file = $0 == "```ts" ? "examples/manual" ++n ".ts" : ""; next } file { print > file }' "$manual" &&
     echo '{"type": "module"}' >package.json &&
     npm install ./driftproof-*.tgz @types/node@20 &&
+    test -s node_modules/driftproof/LICENSE &&
     "$package/node_modules/.bin/tsc" --skipLibCheck false
 )

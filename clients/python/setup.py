@@ -6,7 +6,10 @@ from pathlib import Path
 from grpc_tools import protoc
 from setuptools import setup
 
-if protoc.main(["protoc", "-I../../proto", "--python_out=src", "--pyi_out=src", "driftproof/v1/driftproof.proto"]):
+PROTOC = ["protoc", "-I../../proto", "--python_out=src", "--pyi_out=src", "driftproof/v1/driftproof.proto"]
+
+# Only a source package has PKG-INFO here. It has the messages already, and no .proto.
+if not Path("PKG-INFO").exists() and protoc.main(PROTOC):
     raise SystemExit("protoc failed: build this package inside a checkout of Driftproof")
 Path("src/driftproof/v1/__init__.py").touch()
 

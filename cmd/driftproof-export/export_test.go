@@ -26,6 +26,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const shares, streams = 3, 12
@@ -284,6 +285,14 @@ func TestKafkaGetsEachEventInItsStreamsOrderThroughKillsAndPauses(t *testing.T) 
 		}
 		return found.new
 	}, "kafka", "out", "scans", "--brokers", brokers)
+}
+
+func TestTheProgramSaysItsVersion(t *testing.T) {
+	cmd := exec.Command(os.Args[0], "--version")
+	cmd.Env = append(os.Environ(), "TEST_EXPORT=1")
+	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasPrefix(string(out), "driftproof-export "+version.String()) {
+		t.Errorf("it gave %v: %s", err, out)
+	}
 }
 
 func TestAMissingTopicOrFolderIsNamed(t *testing.T) {

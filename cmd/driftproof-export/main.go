@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 var system clock.System
@@ -27,6 +28,8 @@ type options struct {
 
 	Lease       time.Duration `default:"10s" help:"How long the shares of a copy that has died wait for another."`
 	ReportEvery time.Duration `default:"1m" help:"How often to log the rate and the lag."`
+
+	Version kong.VersionFlag `help:"Print the version."`
 }
 
 // A job is one copy of the program.
@@ -68,7 +71,7 @@ func warnOfMissed(page driftproof.FeedPage) {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	j := &job{ctx: ctx}
-	err := kong.Parse(&j.options, kong.Name("driftproof-export"),
+	err := kong.Parse(&j.options, kong.Name("driftproof-export"), kong.Vars{"version": "driftproof-export " + version.String()},
 		kong.Description("Copies a consumer group to Kafka or to Parquet files. It finds the cluster through DRIFTPROOF_ADDR and the other variables of the client.")).Run(j)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "driftproof-export:", err)
