@@ -70,7 +70,11 @@ func (s *Bundler) LogSlowest(logger *slog.Logger) {
 	for i, name := range stageNames {
 		facts = append(facts, name, a.stages[i].Round(time.Microsecond))
 	}
-	facts = append(facts, "slow_appends", s.waits.slow.Swap(0), "set", a.set, "shard_id", a.ack.Shard, "token", a.ack.Token, "seq", a.ack.Seq, "status", a.ack.Status.String())
+	counted, number := "seq", a.ack.Seq
+	if number >= wire.SaveSeq(0) { // a save, a block's batch or a publish has only its sender's number
+		counted, number = "number", number-wire.SaveSeq(0)
+	}
+	facts = append(facts, "slow_appends", s.waits.slow.Swap(0), "set", a.set, "shard_id", a.ack.Shard, "token", a.ack.Token, counted, number, "status", a.ack.Status.String())
 	if from, ok := a.from.(fmt.Stringer); ok {
 		facts = append(facts, "client", from.String())
 	}
