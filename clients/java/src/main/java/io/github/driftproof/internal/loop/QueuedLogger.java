@@ -47,19 +47,25 @@ final class QueuedLogger implements System.Logger {
     }
     boolean alone = waiting.incrementAndGet() == 1;
     var written = new CountDownLatch(1);
-    writer.execute(
-        () -> {
-          try {
-            write.run();
-          } finally {
-            waiting.decrementAndGet();
-            written.countDown();
-          }
-        });
+    writer.execute(new Line(write, waiting, written));
     try {
       written.await(alone ? PATIENCE_MS : 0, TimeUnit.MILLISECONDS);
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The JDK gives the first caller that is not a logger as a line's source, so this is a class. */
+  private record Line(Runnable write, AtomicInteger waiting, CountDownLatch written)
+      implements Runnable {
+    @Override
+    public void run() {
+      try {
+        write.run();
+      } finally {
+        waiting.decrementAndGet();
+        written.countDown();
+      }
     }
   }
 }

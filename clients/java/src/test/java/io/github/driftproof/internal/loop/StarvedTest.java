@@ -1,9 +1,12 @@
 package io.github.driftproof.internal.loop;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.System.Logger.Level;
+import java.lang.ref.Reference;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
@@ -45,5 +48,16 @@ class StarvedTest {
     log.log(Level.WARNING, "first");
     log.log(Level.WARNING, "second");
     assertEquals("first second", lines.take() + " " + lines.take());
+  }
+
+  @Test
+  void aLineNamesTheClientAsItsSource() throws InterruptedException {
+    var sources = new LinkedBlockingQueue<String>();
+    Logger named = Logger.getLogger("named");
+    named.setFilter(line -> !sources.add(line.getSourceClassName()));
+    new QueuedLogger(System.getLogger(named.getName())).log(Level.WARNING, "line");
+    String source = sources.take();
+    assertTrue(source.startsWith("io.github.driftproof."), source);
+    Reference.reachabilityFence(named);
   }
 }
