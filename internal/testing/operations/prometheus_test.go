@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/local"
 )
 
@@ -31,6 +32,10 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 	c := start(t, local.Config{Secure: true, Gateways: 1})
 	c.worker("fast", 1.2)
 	c.addPools()
+	admin := c.client().Admin()
+	check(t, admin.PutInbox(deadline(t), driftproof.Inbox{Name: "in", Partitions: 1}))
+	check(t, admin.PutPool(deadline(t), driftproof.Pool{Name: "reads-in", Shards: 1, Partitions: 1}))
+	check(t, admin.Seek(deadline(t), "reads-in/block/0", driftproof.SeekOptions{Cursor: []byte("0" + inbox.SuffixOf("in"))}))
 	busy := c.load(4, "a")
 	_, exposed := c.http(c.Servers[0], "GET /metrics", "")
 	lint := exec.Command("promtool", "check", "metrics")
