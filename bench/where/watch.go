@@ -32,7 +32,7 @@ type sample struct {
 type usage struct {
 	processes            int
 	user, kernel, queued float64
-	// blocked counts the threads that a sample found in an uninterruptible sleep, which here means on the disk.
+	// blocked counts the threads that a sample found in an uninterruptible sleep, mostly on the disk.
 	blocked float64
 }
 
