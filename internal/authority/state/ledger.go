@@ -49,6 +49,7 @@ type ledger struct {
 	*pb.SetRecord
 	verdicts []*pb.Verdict // after State.Sealed
 	kept     []*pb.Verdict // of KeptWindows
+	ends     *streamEnds   // stand for DrainedEnds and DrainedLastAppends, which only a snapshot's record has
 
 	quorum  sets.Quorum // of State
 	pending *pb.Verdict // of the entry being applied

@@ -16,18 +16,18 @@ func (m *Machine) noteDrained(next []byte) {
 	var ends *streamEnds
 	for slot, set := range m.slotOwners() {
 		l := m.ledgers[set]
-		if !m.has(drainedEnds) || m.shardCount == 0 || next[slot] == set || l.removed() || l.DrainedEnds != nil || !l.Drained && m.livingSets()*m.shardCount > mostSharedEnds {
+		if !m.has(drainedEnds) || m.shardCount == 0 || next[slot] == set || l.removed() || l.ends != nil || !l.Drained && m.livingSets()*m.shardCount > mostSharedEnds {
 			continue
 		} else if ends == nil {
 			ends = m.beginEnds()
 		}
-		l.DrainedEnds, l.DrainedLastAppends = ends.next, ends.lastAppends
+		l.ends = ends
 	}
 }
 
-func (l *ledger) forgetDrained() { l.DrainedEnds, l.DrainedLastAppends = nil, nil }
+func (l *ledger) forgetDrained() { l.ends = nil }
 
 // DrainedEnds returns the streamEnds of when a set was drained, or nil. They stay valid without the machine's lock.
 func (m *Machine) DrainedEnds(set wire.SetID) (ends, lastAppends []uint64) {
-	return m.completed(m.ledgers[set].DrainedEnds, m.ledgers[set].DrainedLastAppends)
+	return m.ledgers[set].ends.lists(&m.streams)
 }

@@ -25,8 +25,7 @@ const (
 // recoverSets begins what a recovery asks of the storage sets. Every set has been cut at this entry.
 func (m *Machine) recoverSets() {
 	fork := &pb.SetsRecovery_Fork{After: m.recovery.GetEpoch(), Epoch: m.epochs.ID()}
-	ends := m.beginEnds()
-	fork.Ends, fork.LastAppends = m.completed(ends.next, ends.lastAppends) // no append waits during a recovery
+	fork.Ends, fork.LastAppends = newEnds(m.shardCount).lists(&m.streams) // no append waits during a recovery
 	for _, l := range m.ledgers {
 		fork.Windows = append(fork.Windows, l.window().Number)
 		for _, node := range sets.Nodes(l.State) {

@@ -11,7 +11,8 @@ import (
 )
 
 // setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
-func (ts *setTable) setsMessages(backup bool) (_ []proto.Message, large bool) {
+// The records lack their drained ends, which are many, and may still be incomplete.
+func (ts *setTable) setsMessages(backup bool) (_ []proto.Message, lacking drainedRecords, large bool) {
 	all := &pb.SetsRecord{Owners: slices.Clip(ts.owners), WindowBytes: ts.windowWeight, Released: proto.CloneOf(ts.released)}
 	if !backup {
 		all.Erasure, all.RestoredErasure, all.Recovery = ts.erasure, ts.restoredErasure, ts.recovery
@@ -21,25 +22,33 @@ func (ts *setTable) setsMessages(backup bool) (_ []proto.Message, large bool) {
 		if backup {
 			l = l.sealedAt(l.latest())
 		}
-		record := l.cloneRecord()
+		record := proto.CloneOf(l.SetRecord)
+		if l.ends != nil {
+			lacking = append(lacking, drainedRecord{record, l.ends})
+		}
 		record.Verdicts, record.KeptVerdicts = uint64(len(l.verdicts)), uint64(len(l.kept))
 		all.Sets, messages = append(all.Sets, record), appendMessages(appendMessages(messages, l.kept), l.verdicts)
 	}
-	return messages, fillsABlock(all)
+	return messages, lacking, fillsABlock(all, lacking)
 }
 
-// cloneRecord shares the streams' ends, which are many, and may still be incomplete.
-func (l *ledger) cloneRecord() *pb.SetRecord {
-	ends, lastAppends := l.DrainedEnds, l.DrainedLastAppends
-	l.forgetDrained()
-	record := proto.CloneOf(l.SetRecord)
-	l.DrainedEnds, l.DrainedLastAppends, record.DrainedEnds, record.DrainedLastAppends = ends, lastAppends, ends, lastAppends
-	return record
+type drainedRecords []drainedRecord
+
+type drainedRecord struct {
+	*pb.SetRecord
+	ends *streamEnds
+}
+
+// fill gives the records their ends, which must be complete.
+func (records drainedRecords) fill() {
+	for _, r := range records {
+		r.DrainedEnds, r.DrainedLastAppends = r.ends.lists(nil)
+	}
 }
 
 // fillsABlock reports whether the record is sure to be the last item of its block.
-func fillsABlock(r *pb.SetsRecord) bool {
-	return slices.ContainsFunc(r.GetSets(), func(s *pb.SetRecord) bool { return len(s.GetDrainedEnds()) >= blockTarget }) ||
+func fillsABlock(r *pb.SetsRecord, drained drainedRecords) bool {
+	return slices.ContainsFunc(drained, func(d drainedRecord) bool { return d.ends.count >= blockTarget }) ||
 		slices.ContainsFunc(r.GetRecovery().GetForks(), func(f *pb.SetsRecovery_Fork) bool { return len(f.GetEnds()) >= blockTarget })
 }
 
@@ -74,6 +83,7 @@ func (ld *loader) loadSets() {
 		l := &ledger{SetRecord: record, kept: readMessages[pb.Verdict](d, record.KeptVerdicts), quorum: sets.QuorumOf(record.State)}
 		l.verdicts = readMessages[pb.Verdict](d, record.Verdicts)
 		if d.require(l.wellFormed(), "a set's ledger is not valid") {
+			l.ends, l.DrainedEnds, l.DrainedLastAppends = loadEnds(l.DrainedEnds, l.DrainedLastAppends), nil, nil
 			ld.ledgers = append(ld.ledgers, l)
 		}
 	}
@@ -81,7 +91,7 @@ func (ld *loader) loadSets() {
 }
 
 func (l *ledger) wellFormed() bool {
-	return l.State != nil && len(l.Windows) > 0 && l.open().Cut == 0 &&
+	return l.State != nil && len(l.Windows) > 0 && l.open().Cut == 0 && len(l.DrainedEnds) == len(l.DrainedLastAppends) &&
 		ascending(slices.Concat(l.kept, l.verdicts), func(a, b *pb.Verdict) int { return cmp.Compare(a.Index, b.Index) }) &&
 		!slices.ContainsFunc(l.Windows[:len(l.Windows)-1], func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || len(l.after(w.Cut-1)) == 0 })
 }

@@ -42,6 +42,7 @@ type Snapshot struct {
 	messages []proto.Message
 	detached int           // so many of the messages fill their blocks by themselves
 	copying  []*streamEnds // must be complete before the messages are written
+	drained  drainedRecords
 	extents  []extent
 	spare    []idRange
 
@@ -77,8 +78,8 @@ func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 		slots: sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
 	s.messages = appendMessages(appendMessages(nil, m.keys), m.rules)
 	s.archive, s.beforeArchive, s.messages = m.archive, len(s.messages), appendMessages(s.messages, m.stamps.latest)
-	ofSets, large := m.setsMessages(backup)
-	if s.copying = slices.Clone(m.copying); large {
+	ofSets, drained, large := m.setsMessages(backup)
+	if s.copying, s.drained = slices.Clone(m.copying), drained; large {
 		s.detached = len(s.messages) + 1
 	}
 	s.messages = append(s.messages, ofSets...)
@@ -108,6 +109,7 @@ func (s *Snapshot) Next(buf []byte) (chunk []byte, done bool) {
 		return b, false
 	}
 	if s.head != nil {
+		s.drained.fill()
 		b = append(append(b, snapshotMagic...), s.format)
 	}
 	start := len(b)
