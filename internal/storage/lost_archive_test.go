@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // The lost entries trimmed a stream, had the archived runs rewritten, and deleted the objects that the log names.
@@ -83,6 +84,37 @@ func TestAnUncommittedObjectIsTakenIfItBeginsInThePresentEpoch(t *testing.T) {
 		if has := n.catalog.Has(catalog.Run{Info: uploaded}); took != has || has == laterEpoch || (pb.CodeOf(err) == pb.Code_CODE_REFUSED) != laterEpoch {
 			t.Errorf("%s: it has taken the object: %v, %v (%v)", name, took, has, err)
 		}
+	}
+}
+
+// Each of these objects is a sound copy of this history, but neither of its ends shows that.
+func TestKnownBugAcceptLossRefusesAnObjectThatWasNeverCommitted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		committed, skipped int    // the objects before it, and the groups of windows that it has passed
+		epochLate          uint64 // how far after its start the present epoch began
+	}{"the first": {}, "from before a recovery": {committed: 1, epochLate: 1}, "out of turn": {committed: 1, skipped: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, _, r := withManyObjects(t, c.committed)
+			n.addWindows(2*c.skipped+3, 200)
+			n.seal()
+			lostFrom, parts := n.runs()[c.committed].After, n.runs()[c.committed+2*c.skipped:][:2]
+			uploaded, err := n.rewrite(t.Context(), parts, archiver.Level, n.history.first)
+			must(t, err)
+			must(t, n.tryArchive(r, false))
+			must(t, n.archiver.Upload(t.Context(), catalog.Run{Info: uploaded}))
+			n.archived, n.epochs = r.runs, epoch.Chain{{Id: 1, Index: lostFrom + c.epochLate}}
+			n.shut()
+			n.fs = newMem(2)
+			n.open()
+			n.until("it has the committed runs", func() bool { return n.tryArchive(r, false) == nil && n.runs().Reach(catalog.Origin) == lostFrom })
+
+			if _, err = n.node.TakeCopies(t.Context(), 0, new(pb.Member)); err != nil && !strings.Contains(err.Error(), "cannot be shown to be of this history") {
+				t.Fatal(err)
+			}
+			knownbug.Expect(t, err != nil, "an object that was never committed keeps a loss from being accepted")
+		})
 	}
 }
 

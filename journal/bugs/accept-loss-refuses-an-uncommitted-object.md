@@ -39,3 +39,4 @@ Committing each name before its upload would cover them all, for a second log en
 ## Tests
 
 `TestAnUncommittedObjectIsTakenIfItBeginsInThePresentEpoch` and `TestARunWaitsAWhileForTheOneBeforeItToBeArchived` in `internal/storage`.
+`TestKnownBugAcceptLossRefusesAnObjectThatWasNeverCommitted` shows the three cases that are left.
