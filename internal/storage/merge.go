@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -26,6 +27,8 @@ const (
 	sparseIndexBytes, fewEvents = 32, 1 << 18
 	// A tiny group takes its time in round trips and syncs, so several are merged at once.
 	tinyGroup, tinyAtOnce = 1 << 20, 4
+	// Other groups go one at a time, or so many while upkeep is late. A copy then need not wait for the node's own merge.
+	lateAtOnce = 2
 	// maxUnmerged runs of one level may wait. Those of all levels can stay open together.
 	maxUnmerged = 240
 	_           = uint(catalog.MaxOpen - topLevel*maxUnmerged)
@@ -91,8 +94,7 @@ func (m *merger) hasTime() bool {
 func (m *merger) pass() (bool, error) {
 	var merged atomic.Bool
 	var tasks errgroup.Group
-	tasks.SetLimit(tinyAtOnce)
-	var failure error
+	room := semaphore.NewWeighted(tinyAtOnce)
 	local, settled := m.layout.Load().listing.Local, m.settled()
 	runs, unmerged := sinceMerged(settled, local), 0
 	for _, in := range runs {
@@ -109,23 +111,39 @@ func (m *merger) pass() (bool, error) {
 			continue
 		}
 		whole := m.wholeOf(group)
-		if waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now()); !m.hasTime() {
+		waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now())
+		weight := m.weightOf(group)
+		if !m.hasTime() || room.Acquire(m.ctx, weight) != nil {
 			continue
 		}
-		t := m.take(group, whole, m.cfg.Clock.Now().Sub(waiting[whole]))
-		merge := func() error {
+		var t *mergeTask
+		if m.hasTime() {
+			t = m.take(group, whole, m.cfg.Clock.Now().Sub(waiting[whole]))
+		}
+		if t == nil {
+			room.Release(weight)
+			continue
+		}
+		tasks.Go(func() error {
+			defer room.Release(weight)
 			done, err := m.merge(t)
 			merged.CompareAndSwap(false, done)
 			return err
-		}
-		if t != nil && t.bytes <= tinyGroup {
-			tasks.Go(merge)
-		} else if t != nil {
-			failure = cmp.Or(failure, merge())
-		}
+		})
 	}
-	failure = cmp.Or(tasks.Wait(), failure)
-	return merged.Load(), failure
+	err := tasks.Wait()
+	return merged.Load(), err
+}
+
+// weightOf returns how many tiny groups one group stands for, among those that are merged at once.
+func (s *set) weightOf(group catalog.Runs) int64 {
+	switch {
+	case group.Bytes() <= tinyGroup:
+		return 1
+	case s.late.Load():
+		return tinyAtOnce / lateAtOnce
+	}
+	return tinyAtOnce
 }
 
 // dueGroups returns the groups that are to become runs of the next level. runs are the end of those that are settled.
@@ -193,8 +211,12 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if group[0].Level >= archiver.Level {
 		return false
 	}
-	h, err := s.header(group[len(group)-1])
-	return cheap || err == nil && h.EndMilli <= s.serviceTime()-s.cfg.KeepLocal.Milliseconds()
+	return cheap || s.isOldEnoughToMove(group[len(group)-1])
+}
+
+func (s *set) isOldEnoughToMove(r catalog.Run) bool {
+	h, err := s.header(r)
+	return err == nil && h.EndMilli <= s.serviceTime()-s.cfg.KeepLocal.Milliseconds()
 }
 
 func eventsIn(runs catalog.Runs) (events int64) {

@@ -3,14 +3,19 @@ package storage
 import (
 	"io"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // large has no group that is small enough to be merged at once.
@@ -114,4 +119,49 @@ func TestABurstDoesNotKeepLaterRunsFromBeingMerged(t *testing.T) {
 		return levelsOf(n.runs()) == "11"+strings.Repeat("2", maxUnmerged/4)+"1"
 	})
 	n.check()
+}
+
+// heldCreates is a disk on which new runs wait to be begun.
+type heldCreates struct {
+	disk.FS
+	hold    sync.RWMutex
+	waiting atomic.Int32
+}
+
+func (d *heldCreates) Create(name string) (disk.File, error) {
+	if path.Dir(name) == catalog.Dir {
+		d.waiting.Add(1)
+		d.hold.RLock()
+		defer d.hold.RUnlock()
+		d.waiting.Add(-1)
+	}
+	return d.FS.Create(name)
+}
+
+func TestWindowsThatHoldUpTheArchiveAreMergedInAHurryAndSideBySide(t *testing.T) {
+	t.Parallel()
+	fs := &heldCreates{FS: newMem(1)}
+	n := newNode(t, newHistory(1, 1), fs, Options{FanIn: 2, SmallGroup: 1, KeepLocal: time.Hour,
+		Bucket: archive.Folder{FS: newMem(9), Dir: "cluster"}})
+	must(t, n.tryAttach())
+	n.addWindows(2*busyGroups, tinyGroup/2+100)
+	if n.noteLateness(); n.late.Load() {
+		t.Fatal("upkeep is late before anything is due")
+	}
+	n.later += 2 * time.Hour
+	n.until("upkeep is late", func() bool { n.poll(); return n.late.Load() })
+
+	fs.hold.Lock()
+	release := sync.OnceFunc(fs.hold.Unlock)
+	defer release()
+	tidied := make(chan error, 1)
+	go func() { tidied <- n.tidy(Trims{}, JobMergeWindows) }()
+	eventually(t, "two merges have begun", func() bool { return fs.waiting.Load() == lateAtOnce })
+	release()
+	must(t, <-tidied)
+	n.settle()
+	n.until("upkeep is in time", func() bool { return !n.late.Load() })
+	if n.check(); levelsOf(n.runs()) != "111" {
+		t.Errorf("the runs have the levels %s", levelsOf(n.runs()))
+	}
 }

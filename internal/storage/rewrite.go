@@ -38,6 +38,10 @@ func (s *set) rewriteAs(ctx context.Context, w rewriting) (written run.Info, _ e
 		}
 		var draft *catalog.Draft
 		if err := s.withContents(ctx, w, func(c run.Contents) (err error) {
+			// Compressing takes three fifths of the time, and one thread alone can fall behind a busy set. See journal/keeping-up-with-the-archive.md.
+			if w.parts.Bytes() > s.cfg.SmallGroup && s.cfg.Cores >= coresPerHelper {
+				c.Helpers = 1
+			}
 			draft, err = s.write(ctx, c, func() {
 				// A bounded pause, since sealing may be waiting for the very space that this write will free.
 				if s.sealsLate() {
