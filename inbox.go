@@ -369,6 +369,10 @@ type inboxReader struct {
 	sent, last, pageEnd Seq
 }
 
+func (b *Block) poolName() string {
+	return strings.TrimSuffix(b.Name(), fmt.Sprint("/block/", b.Index()))
+}
+
 func (r *inboxReader) partition() string { return fmt.Sprintf("%s/%d", r.inbox, r.block.Index()) }
 
 func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, error)) error {
@@ -424,7 +428,7 @@ func (r *inboxReader) checkPartitions(ctx context.Context) error {
 		return err
 	}
 	r.partitions = in.Inbox.Partitions
-	pool, err := r.client.Admin().Pool(ctx, strings.TrimSuffix(r.block.Name(), fmt.Sprint("/block/", r.block.Index())))
+	pool, err := r.client.Admin().Pool(ctx, r.block.poolName())
 	if err == nil && pool.Partitions != in.Inbox.Partitions {
 		return invalid(fmt.Errorf("the inbox %q has %d partitions and the pool %q has %d, and they must be equal", r.inbox, in.Inbox.Partitions, pool.Name, pool.Partitions))
 	}

@@ -23,14 +23,14 @@ type InboxState interface {
 	encoding.BinaryUnmarshaler
 }
 
-// ReadInboxWithState is ReadInbox for a worker that has a state. It keeps snapshots of that in the stream "<snapshots>/<block's index>".
+// ReadInboxWithState is ReadInbox for a worker that has a state. It keeps snapshots of that in the stream "<snapshots>/<pool>/<block's index>".
 // First it loads the latest into state, which must be new, and has that handle the events up to the block's cursor again, without
 // their items. So the state includes each event once, whoever held the block before. Call it once for a grant.
 func (b *Block) ReadInboxWithState(inbox, snapshots string, state InboxState) error {
 	if b.keepsState.Swap(true) {
 		return invalid(fmt.Errorf("the state of %s may be ahead of its cursor: return from the handler, and the next grant loads it again", b.Name()))
 	}
-	return b.readInbox(inbox, state.Handle, &stateKeeper{state: state, stream: fmt.Sprintf("%s/%d", snapshots, b.Index())})
+	return b.readInbox(inbox, state.Handle, &stateKeeper{state: state, stream: fmt.Sprintf("%s/%s/%d", snapshots, b.poolName(), b.Index())})
 }
 
 // A snapshot is due after so many events, or after one for each bytesPerEvent of the last snapshot if that is more. Any event is in
@@ -88,8 +88,10 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		first, last, handled := Seq(latest.First), Seq(latest.Last), Seq(latest.At.Handled)
 		if !ok || last >= info.Next {
 			return invalid(fmt.Errorf("the cursor %q is not that of a snapshot, so the stream has another use", info.Cursor))
-		} else if latest.At.Suffix != k.suffix || handled > k.last || first < info.First {
+		} else if latest.At.Suffix != k.suffix || first < info.First {
 			return nil
+		} else if handled > k.last {
+			return k.checkReplaceable(ctx, handled)
 		}
 		data, err := k.readParts(ctx, first, last)
 		if _, trimmed := errors.AsType[*TrimmedError](err); trimmed {
@@ -101,6 +103,16 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		k.exists, k.saved, k.size = true, handled, len(data)
 		return k.state.UnmarshalBinary(data)
 	}
+}
+
+// checkReplaceable fails if a snapshot that is ahead of the cursor is all that is left of some events.
+func (k *stateKeeper) checkReplaceable(ctx context.Context, handled Seq) error {
+	kept, err := k.client.Describe(ctx, k.partition())
+	if err != nil || kept.First <= 1 {
+		return err
+	}
+	return invalid(fmt.Errorf("it is ahead of the cursor, and the inbox no longer has the events to build the state anew: "+
+		"to keep the state, run `driftproof pool seek %s --cursor %d` or give a later number, and to drop it, run `driftproof pool seek %s --start`", k.block.Name(), handled, k.stream))
 }
 
 func (k *stateKeeper) readParts(ctx context.Context, first, last Seq) (data []byte, _ error) {

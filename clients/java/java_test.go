@@ -5,6 +5,7 @@ package java_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/testing/jvm"
 )
 
@@ -41,6 +43,22 @@ func run(t *testing.T, cluster *driftprooftest.Cluster, argv []string, env ...st
 	return string(out)
 }
 
+// rewindBeforeASnapshot sets StateIT's case up, since the Java client has no admin's calls.
+func rewindBeforeASnapshot(t *testing.T, c *driftproof.Client) {
+	ctx := t.Context()
+	must(t, c.Admin().PutInbox(ctx, driftproof.Inbox{Name: "trimmed", Partitions: 1}))
+	must(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "rewound", Shards: 1, Partitions: 1}))
+	p, err := c.NewProducer(ctx, "trimmed", driftproof.ProducerOptions{})
+	must(t, err)
+	must(t, p.Publish(ctx, make([]driftproof.Message, 5)...))
+	_, err = c.Admin().Trim(ctx, "trimmed/0", 5)
+	must(t, err)
+	store, err := c.Acquire(ctx, "kept-state/rewound/0")
+	must(t, err)
+	_, err = store.Append([]byte("1 1 5"+inbox.SuffixOf("trimmed")), []byte("the state"))
+	must(t, errors.Join(err, store.Release(ctx)))
+}
+
 func TestJavaInterface(t *testing.T) {
 	cluster, other := driftprooftest.New(t, secure), driftprooftest.New(t, secure)
 	admin := cluster.Client().Admin()
@@ -53,6 +71,7 @@ func TestJavaInterface(t *testing.T) {
 	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "counting", Partitions: 1}))
 	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "counted", Shards: 1, Partitions: 1}))
 	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "exiting", Shards: 1}))
+	rewindBeforeASnapshot(t, cluster.Client())
 	repository := filepath.Join(jvm.Programs(t), "../../repository")
 	run(t, cluster, []string{"mvn", "--offline", "--batch-mode", "-Dmaven.repo.local=" + repository, "surefire:test", "-Dtest=*IT"}, "ANOTHER_CA="+other.CAFile())
 }

@@ -47,9 +47,10 @@ func (s *tally) MarshalBinary() ([]byte, error)    { return json.Marshal(s) }
 func (s *tally) UnmarshalBinary(data []byte) error { return json.Unmarshal(data, s) }
 
 type tallying struct {
-	t   *testing.T
-	ctx context.Context
-	c   *driftproof.Client
+	t    *testing.T
+	ctx  context.Context
+	c    *driftproof.Client
+	pool string
 }
 
 func startTallying(t *testing.T, events int) tallying {
@@ -60,12 +61,12 @@ func startTallying(t *testing.T, events int) tallying {
 	p := must(c.NewProducer(ctx, "in", driftproof.ProducerOptions{}))(t)
 	sendAll(ctx, t, p, 1, events)
 	must(p.Flush(ctx))(t)
-	return tallying{t, ctx, c}
+	return tallying{t, ctx, c, "scans"}
 }
 
 // until has a new holder read up to an event, at which it crashes.
 func (r tallying) until(crashAt driftproof.Seq) (*tally, error) {
-	b, state := must(r.c.AcquireBlock(r.ctx, "scans", 0))(r.t), &tally{crashAt: crashAt}
+	b, state := must(r.c.AcquireBlock(r.ctx, r.pool, 0))(r.t), &tally{crashAt: crashAt}
 	defer func() { check(r.t, b.Release(r.ctx)) }()
 	err := b.ReadInboxWithState("in", "state", state)
 	wantError(r.t, b.ReadInboxWithState("in", "state", state), driftproof.ErrInvalid)
@@ -104,7 +105,7 @@ func TestAStateIsNeverLoadedFromHalfASnapshotOrAheadOfItsCursor(t *testing.T) {
 	r := startTallying(t, 100)
 	r.want(40, 39)
 	r.want(50, 49) // its snapshot stands at 39
-	store := must(r.c.Acquire(r.ctx, "state/0"))(t)
+	store := must(r.c.Acquire(r.ctx, "state/scans/0"))(t)
 	must(store.Append(store.Cursor(), []byte("the first part of a holder that was killed")))(t)
 	if state := r.want(60, 59); state.handled != 20 {
 		t.Errorf("beside a stream that another holds, a new holder has handled %d events", state.handled)
@@ -125,4 +126,36 @@ func TestAStateStopsForEventsThatAreGoneUntilTheyAreGivenUp(t *testing.T) {
 	check(t, r.c.Admin().Seek(r.ctx, "scans/block/0", driftproof.SeekOptions{Cursor: []byte("49+")}))
 	r.want(60, 59-20)
 	r.want(70, 69-20)
+}
+
+func TestASeekThatCannotWorkLeavesTheSnapshotAlone(t *testing.T) {
+	r := startTallying(t, 100)
+	r.want(40, 39)
+	r.want(50, 49) // its snapshot stands at 39
+	must(r.c.Admin().Trim(r.ctx, "in/0", 40))(t)
+	for _, back := range []driftproof.SeekOptions{{Start: true}, {Cursor: []byte("10")}} {
+		check(t, r.c.Admin().Seek(r.ctx, "scans/block/0", back))
+		if _, err := r.until(60); err == nil || !strings.Contains(err.Error(), "--cursor 39`") {
+			t.Errorf("before the only snapshot, the error is %v", err)
+		}
+	}
+	check(t, r.c.Admin().Seek(r.ctx, "scans/block/0", driftproof.SeekOptions{Cursor: []byte("49")}))
+	r.want(60, 59)
+
+	check(t, r.c.Admin().Seek(r.ctx, "state/scans/0", driftproof.SeekOptions{Start: true}))
+	check(t, r.c.Admin().Seek(r.ctx, "scans/block/0", driftproof.SeekOptions{Cursor: []byte("0+")}))
+	r.want(60, 59-39)
+}
+
+func TestTwoPoolsOfOneProgramKeepTheirSnapshotsApart(t *testing.T) {
+	r := startTallying(t, 100)
+	r.want(40, 39)
+	r.want(50, 49)
+	must(r.c.Admin().Trim(r.ctx, "in/0", 21))(t)
+	canary := r
+	canary.pool = "canary"
+	check(t, r.c.Admin().PutPool(r.ctx, driftproof.Pool{Name: "canary", Shards: 1, Partitions: 1, StartPaused: true}))
+	check(t, r.c.Admin().Seek(r.ctx, "canary/block/0", driftproof.SeekOptions{Cursor: []byte("20+")}))
+	canary.want(30, 29-20)
+	r.want(60, 59)
 }

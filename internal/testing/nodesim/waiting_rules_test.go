@@ -170,7 +170,7 @@ func TestTheStatusNamesWhomRetentionWaitsForAndHasPassed(t *testing.T) {
 		ctx, servers := context.Background(), w.cluster.serversNow()
 		p, c := w.newClient("reader")
 		l := w.newPipeline(w.cluster.connect(ctx, w.observer, driftproof.Config{}))
-		const group, pool, state = `waits for the group "sink"`, `waits for the pool "out"`, `waits for the workers' state in "state"`
+		const group, pool, state = `waits for the group "sink"`, `waits for the pool "out"`, `waits for the workers' state in "state/out"`
 		l.publish(c, 10)
 		l.awaitNotes(group, `for a pool to read the inbox "in"`)
 		l.work(p, c, time.Second)
@@ -202,7 +202,7 @@ func TestTheStatusNamesWhomRetentionWaitsForAndHasPassed(t *testing.T) {
 		for _, name := range []string{"in/", "out/"} {
 			w.must(l.c.Admin().PutRetention(ctx, driftproof.Retention{Name: name, IsPrefix: true, MaxAge: time.Millisecond, Strict: true}), "setting a strict rule")
 		}
-		const passedState = `before the workers' state in "state" had a snapshot`
+		const passedState = `before the workers' state in "state/out" had a snapshot`
 		l.awaitNotes(`before the pool "out" had handled`, passedState, `before the group "sink" had read`)
 		w.must(l.c.Admin().SkipTrimmed(ctx, "sink", false), "skipping")
 		l.awaitNotes(`before the pool "out" had handled`, passedState)
@@ -232,13 +232,13 @@ func TestNoRuleTakesTheLatestWholeSnapshot(t *testing.T) {
 		l.publish(c, 10)
 		l.finish()
 		for i := range 2 { // as by workers that die in the middle of a snapshot
-			store, err := c.Acquire(ctx, fmt.Sprint("state/", i))
+			store, err := c.Acquire(ctx, fmt.Sprint("state/out/", i))
 			w.must(err, "acquiring")
 			_, err = store.Append(store.Cursor(), []byte("an unfinished part"), []byte("and another"))
 			w.must(errors.Join(err, store.Release(ctx)), "appending")
 		}
 		p.rest(ctx, 5*time.Second)
-		kept, stored := l.bounds("state")
+		kept, stored := l.bounds("state/out")
 		w.assert(kept == 2*3 && stored > kept, "%d of %d parts are kept", kept, stored)
 		l.publish(c, 10)
 		l.finish()

@@ -131,7 +131,7 @@ public final class Block extends Holding {
 
   /**
    * Does the same for a worker that has a state, of which it keeps snapshots in the stream {@code
-   * <snapshots>/<index>}.
+   * <snapshots>/<pool>/<index>}.
    *
    * <p>First it loads the latest into the state, which must be new, and has that handle the events
    * up to the cursor again, without their items. So the state includes each event once, whoever

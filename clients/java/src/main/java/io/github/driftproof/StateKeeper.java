@@ -47,14 +47,15 @@ final class StateKeeper {
     this.client = client;
     this.block = block;
     this.state = state;
-    stream = snapshots + "/" + block.index();
+    String pool = block.name().substring(0, block.name().lastIndexOf("/block/"));
+    stream = snapshots + "/" + pool + "/" + block.index();
   }
 
   /** Brings the state to the cursor. An operator may have given up the events that are gone. */
   void restore(String partition, long last, String inboxSuffix, boolean skipsTrimmed)
       throws InterruptedException {
     suffix = inboxSuffix;
-    load(last);
+    load(partition, last);
     for (long handled = saved; handled < last; ) {
       try (Results<Event> events = readAfter(partition, handled)) {
         for (; handled < last; handled++) {
@@ -86,7 +87,7 @@ final class StateKeeper {
   }
 
   /** Leaves the state new if there is no whole snapshot that the cursor has reached. */
-  private void load(long last) throws InterruptedException {
+  private void load(String partition, long last) throws InterruptedException {
     for (ShardInfo info = client.describe(stream); !info.cursor().isEmpty(); ) {
       Matcher fields = CURSOR.matcher(info.cursor().coded.toStringUtf8());
       if (!fields.matches()) {
@@ -94,7 +95,10 @@ final class StateKeeper {
       }
       long first = Long.parseLong(fields.group(1));
       long handled = Long.parseLong(fields.group(3));
-      if (!fields.group(4).equals(suffix) || handled > last || first < info.first()) {
+      if (!fields.group(4).equals(suffix) || first < info.first()) {
+        return;
+      } else if (handled > last) {
+        checkReplaceable(partition, handled);
         return;
       }
       var data = new ByteArrayOutputStream();
@@ -116,6 +120,18 @@ final class StateKeeper {
       size = data.size();
       state.restore(data.toByteArray());
       return;
+    }
+  }
+
+  /** Fails if a snapshot that is ahead of the cursor is all that is left of some events. */
+  private void checkReplaceable(String partition, long handled) throws InterruptedException {
+    if (client.describe(partition).first() > 1) {
+      throw Errors.invalid(
+          "the snapshot in %1$s is ahead of the cursor, and the inbox no longer has the events to"
+              + " build the state anew: to keep the state, run `driftproof pool seek %2$s --cursor"
+              + " %3$d` or give a later number, and to drop it, run `driftproof pool seek %1$s"
+              + " --start`",
+          stream, block.name(), handled);
     }
   }
 

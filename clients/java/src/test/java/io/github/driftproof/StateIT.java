@@ -64,6 +64,28 @@ class StateIT extends Live {
     return tally;
   }
 
+  /** The test's cluster has a snapshot at event 5, of which the inbox has only the last. */
+  @Test
+  void aCursorBeforeTheOnlySnapshotLeavesItAlone() throws Exception {
+    BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
+    String before = client.describe("kept-state/rewound/0").cursor().toString();
+    Worker worker =
+        client.workBlocks(
+            "rewound",
+            block -> {
+              try {
+                block.readInbox("trimmed", "kept-state", new Tally(0));
+              } catch (DriftproofException refusal) {
+                refusals.add(refusal.getMessage());
+                block.awaitDraining();
+              }
+            });
+    String refusal = refusals.take();
+    worker.close();
+    assertEquals(before, client.describe("kept-state/rewound/0").cursor().toString());
+    assertTrue(refusal.contains("--cursor 5`"), refusal);
+  }
+
   @Test
   void aStateCountsEachEventOnceThroughTakeovers() throws Exception {
     Producer producer = client.producer("counting");
@@ -74,7 +96,7 @@ class StateIT extends Live {
     until(500);
     until(120_500);
     assertTrue(until(120_600).handled < 30_000, "it has found no snapshot");
-    try (Lease store = client.acquire("counted-state/0")) {
+    try (Lease store = client.acquire("counted-state/counted/0")) {
       store.append(Message.of("the first part of a holder that was killed"), store.cursor());
     }
     assertEquals(EVENTS - 120_500, until(EVENTS).handled);
