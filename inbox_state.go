@@ -100,7 +100,7 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		k.exists, k.saved, k.size = true, handled, len(data)
+		k.exists, k.saved, k.size = handled > 0, handled, len(data) // one at 0 may be of a deleted inbox, and then holds nothing back
 		return k.state.UnmarshalBinary(data)
 	}
 }

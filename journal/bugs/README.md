@@ -481,6 +481,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [Any writer could hold another tenant's retention back with a cursor](any-writer-can-hold-retention-back-with-a-cursor.md)
 - [A mistyped seek let an age limit delete unhandled events](seek-past-the-end-lets-an-age-limit-delete.md)
 - [An empty snapshot replaced a worker's only real one](empty-snapshot-replaces-the-only-real-one.md)
+- [`retention list` gave a tenant the names of other tenants' groups](listed-rule-names-other-tenants-groups.md)
 - [`retention set` missed readers that `trim` found](retention-set-misses-readers-that-trim-finds.md)
 - [A position from before the upgrade let a rule pass its group](position-from-before-the-upgrade-lets-a-rule-pass-its-group.md)
 - [A position's time ran ahead with several sets](position-is-ahead-of-its-time-with-several-sets.md)

@@ -209,7 +209,7 @@ func lastRuleUpTo(rules []*pb.RetentionRule, name []byte) *pb.RetentionRule {
 	return nil
 }
 
-// listRetention returns the rules that can apply to a stream within the key's reach.
+// listRetention returns the rules that can apply to a stream within the key's reach. They name no group beyond it.
 func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
 	k, err := m.useKey(key, pb.Role_ROLE_READ)
 	if err != nil {
@@ -218,7 +218,9 @@ func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
 	list := &pb.ListRetentionResponse{}
 	for _, r := range m.rules {
 		if reachOf(k).Includes(scopeOf(r)) || r.IsPrefix && scopeOf(r).Includes(reachOf(k)) {
-			list.Rules = append(list.Rules, r)
+			shown := proto.CloneOf(r)
+			shown.WaitFor = slices.DeleteFunc(shown.WaitFor, func(group string) bool { return m.checkPoolAccess(key, pb.Role_ROLE_READ, group) != nil })
+			list.Rules = append(list.Rules, shown)
 		}
 	}
 	return &pb.Response{Body: &pb.Response_Retention{Retention: list}}, nil

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -106,6 +109,28 @@ func TestAPositionsTimeIsTrustedOnlyPastTheUpgrade(t *testing.T) {
 		if r.m.TrustsPositionTime(raised/2) || r.m.TrustsPositionTime(raised) || !r.m.TrustsPositionTime(raised+time.Millisecond) {
 			t.Errorf("%s at %v: the times after %v are trusted", name, raised, r.m.waitingSince)
 		}
+	}
+}
+
+func TestAListedRuleNamesOnlyTheGroupsThatTheKeyReaches(t *testing.T) {
+	r := lockedRig(t)
+	r.m.BeginAt(version.V7)
+	for _, body := range []proto.Message{
+		numberedKey(2, pb.Role_ROLE_READ, "acme/"),
+		&pb.PoolSpec{Name: "acme/sink", Shards: 1, Group: &pb.GroupSpec{Prefix: "acme/"}},
+		&pb.PoolSpec{Name: "secret/billing", Shards: 1, Group: &pb.GroupSpec{Prefix: "secret/"}},
+		&pb.RetentionRule{IsPrefix: true, MaxAgeMs: 1, WaitFor: []string{"acme/sink", "secret/billing"}},
+	} {
+		if failure := r.doAs(1, body).GetError(); failure != nil {
+			t.Fatal(failure)
+		}
+	}
+	named := func(key uint64) string {
+		list, _ := r.m.listRetention(key)
+		return strings.Join(list.GetRetention().GetRules()[0].GetWaitFor(), " ")
+	}
+	if tenant, admin := named(2), named(1); tenant != "acme/sink" || admin != "acme/sink secret/billing" {
+		t.Errorf("the tenant sees %q, and the admin %q", tenant, admin)
 	}
 }
 

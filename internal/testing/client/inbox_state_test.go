@@ -159,3 +159,13 @@ func TestTwoPoolsOfOneProgramKeepTheirSnapshotsApart(t *testing.T) {
 	canary.want(30, 29-20)
 	r.want(60, 59)
 }
+
+// An empty inbox may have been deleted and created again, and the servers count no snapshot that is older than its inbox.
+func TestEachGrantBeforeTheFirstEventTakesASnapshot(t *testing.T) {
+	r := startTallying(t, 100)
+	r.want(1, 0)
+	r.want(1, 0)
+	if info := must(r.c.Describe(r.ctx, "state/scans/0"))(t); info.Next != 3 {
+		t.Errorf("two grants before the first event took %d snapshots", info.Next-1)
+	}
+}

@@ -115,7 +115,7 @@ final class StateKeeper {
         info = now;
         continue;
       }
-      exists = true;
+      exists = handled > 0; // one at 0 may be of a deleted inbox, and then holds nothing back
       saved = handled;
       size = data.size();
       state.restore(data.toByteArray());
