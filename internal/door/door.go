@@ -7,7 +7,6 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -73,8 +72,6 @@ type Voter interface {
 	InReadersTurn(ctx context.Context, reader any, work func() error) error
 	// Whole says why the server may lack what the cluster had a moment ago, or returns nil. It may wait for the leader.
 	Whole() error
-	// Lagging reports whether the server is behind with its log, or much slower than its peers.
-	Lagging() bool
 }
 
 // Door serves clients.
@@ -135,7 +132,6 @@ func Start(cfg Config) *Door {
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg.Clock, runtime.GOMAXPROCS(0))
-		d.handshakes.voter = cfg.Voter
 	}
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
 	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, SlowAppend: cfg.SlowAppend, InServer: cfg.Server != 0})
@@ -153,40 +149,6 @@ func Start(cfg Config) *Door {
 
 // Name tells this door from others at the same address.
 func (d *Door) Name() string { return d.name }
-
-// Serve takes clients from l, in the background, until the door closes. Connections that speak
-// HTTP go to serveHTTP, which returns when it is done with one.
-func (d *Door) Serve(l net.Listener, serveHTTP func(net.Conn)) {
-	d.serveHTTP = serveHTTP
-	context.AfterFunc(d.ctx, func() { _ = l.Close() })
-	d.tasks.Go(func() {
-		for {
-			raw, err := l.Accept()
-			if errors.Is(err, net.ErrClosed) {
-				return
-			}
-			if err != nil {
-				d.cfg.Logger.Warn("cannot accept a client", "error", err)
-				_ = clock.Sleep(d.ctx, d.cfg.Clock, beat)
-				continue
-			}
-			d.accept(d.cfg.Faults.Conn(socket.Wrap(raw), fault.Clients))
-		}
-	})
-}
-
-func (d *Door) accept(raw net.Conn) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.ctx.Err() != nil {
-		_ = raw.Close()
-		return
-	}
-	c := newConn(d, raw)
-	d.admit(c)
-	d.tasks.Add(1)
-	go c.serve()
-}
 
 // Close drops every client and link, and waits for the door's goroutines.
 func (d *Door) Close() {

@@ -16,18 +16,13 @@ import (
 // fails. If they all ran at once, this door would seem silent to the clients that it has. See journal/handshake-share.md.
 const handshakeShare = 4
 
-// A server that is behind with its log gives them one part in laggingShare. They would starve the apply of the renewals whose lateness brings them.
-const laggingShare = 16
-
 // handshakeBurst of unused share is kept, so that a few handshakes never rest.
 const handshakeBurst = 50 * time.Millisecond
 
 // HandshakeShare keeps handshakes to their share. It has no clock or goroutine, so a simulation can run it.
 type HandshakeShare struct {
 	Cores int
-	// Lagging says that the door's server is behind with its log.
-	Lagging bool
-	owed    backlog
+	owed  backlog
 }
 
 // Turns returns how many handshakes run at a time.
@@ -36,11 +31,7 @@ func (s *HandshakeShare) Turns() int { return (s.Cores + handshakeShare - 1) / h
 // Rest returns the rest after a turn that was used for so long. The time is the clock's, so a process that is short of CPU
 // gives handshakes their share of what it gets. A pause of the process counts for no more than handshakeBurst.
 func (s *HandshakeShare) Rest(used time.Duration, now clock.Instant) time.Duration {
-	share := time.Duration(handshakeShare)
-	if s.Lagging {
-		share = laggingShare
-	}
-	return max(s.owed.add(min(used, handshakeBurst)*share/time.Duration(s.Cores), now)-handshakeBurst, 0)
+	return max(s.owed.add(min(used, handshakeBurst)*handshakeShare/time.Duration(s.Cores), now)-handshakeBurst, 0)
 }
 
 // A backlog is an amount of time that runs down as the clock runs.
@@ -57,7 +48,6 @@ func (b *backlog) add(more time.Duration, now clock.Instant) time.Duration {
 type handshakes struct {
 	turns, signers chan struct{}
 	clock          clock.Clock // a steady one
-	voter          Voter       // or nil
 
 	mu    sync.Mutex
 	share HandshakeShare
@@ -83,7 +73,6 @@ func (h *handshakes) begin(waits func()) clock.Instant {
 func (h *handshakes) end(began clock.Instant) {
 	now := h.clock.Now()
 	h.mu.Lock()
-	h.share.Lagging = h.voter != nil && h.voter.Lagging()
 	rest := h.share.Rest(now.Sub(began), now)
 	h.mu.Unlock()
 	if rest <= 0 {

@@ -13,20 +13,11 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-type laggingVoter struct {
-	Voter
-	is bool
-}
-
-func (v laggingVoter) Lagging() bool { return v.is }
-
 func TestHandshakesGetTheirShareOfAnyNumberOfCores(t *testing.T) {
 	const each, lasts = time.Millisecond, 4 * time.Second
-	for _, c := range []struct{ cores, share int }{{1, 4}, {2, 4}, {3, 4}, {4, 4}, {6, 4}, {32, 4}, {1, 16}, {6, 16}, {32, 16}} {
-		cores := c.cores
+	for _, cores := range []int{1, 2, 3, 4, 6, 32} {
 		synctest.Test(t, func(t *testing.T) {
 			h, end := newHandshakes(clock.System{}, cores), time.Now().Add(lasts)
-			h.voter = laggingVoter{is: c.share == 16}
 			var done atomic.Int64
 			var crowd sync.WaitGroup
 			for range 100 {
@@ -42,7 +33,7 @@ func TestHandshakesGetTheirShareOfAnyNumberOfCores(t *testing.T) {
 			}
 			crowd.Wait()
 			time.Sleep(time.Second)
-			if want := int64(cores) * int64(lasts/each) / int64(c.share); done.Load() < want || done.Load() > want*102/100 {
+			if want := int64(cores) * int64(lasts/each) / 4; done.Load() < want || done.Load() > want*102/100 {
 				t.Errorf("%d cores make %d handshakes, want %d", cores, done.Load(), want)
 			}
 		})

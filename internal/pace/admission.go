@@ -41,6 +41,7 @@ type Admission struct {
 	quickest time.Duration
 	// left counts down from waryFor.
 	left int
+	full bool
 	// These are for the present second: how many workers a wary door takes in all, and how many have asked.
 	room, asked int
 	wait        time.Duration
@@ -60,9 +61,9 @@ func (a *Admission) OnSecond(l Load) {
 	}
 	queued, renewing := l.Quickest-a.quickest, uint64(l.Renewals)*renewalBytes
 	hasQueue, work := l.Pacing || queued > longQueue, float64(renewing+l.AppendBytes)
-	full := hasQueue && float64(l.Renewals) >= renewalsForACore*l.Cores || queued > longest && l.Renewals >= fewRenewals
-	if a.left = max(a.left-1, 0); full && renewing >= l.AppendBytes {
-		a.left = waryFor
+	many := hasQueue && float64(l.Renewals) >= renewalsForACore*l.Cores || queued > longest && l.Renewals >= fewRenewals
+	if a.left, a.full = max(a.left-1, 0), many && renewing >= l.AppendBytes; a.full {
+		a.Close()
 	}
 	if hasQueue {
 		a.queuedFor++
@@ -73,6 +74,12 @@ func (a *Admission) OnSecond(l Load) {
 	a.room = max(l.Renewals/renewalsForAWorker, 1)
 	a.wait, a.asked = min(max(a.wait*time.Duration(a.asked)/time.Duration(a.room), a.wait*7/8, leastWait), mostWait), 0
 }
+
+// Full reports whether renewals have filled this door in the last second.
+func (a *Admission) Full() bool { return a.full }
+
+// Close follows the word that any door is full. One with few renewals would otherwise admit those that the others refuse.
+func (a *Admission) Close() { a.left = waryFor }
 
 // Overloaded reports whether the door's queue comes from load. One that comes from a slow leader does not go with more work done than before.
 func (a *Admission) Overloaded() bool {

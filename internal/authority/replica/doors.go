@@ -25,6 +25,8 @@ const (
 
 // doors are the doors that are linked to this server.
 type doors struct {
+	fullUntil atomic.Int64 // see anyIsFull
+
 	self  uint64 // this server
 	mu    sync.RWMutex
 	last  uint32
@@ -257,7 +259,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			} else if probesInBeat%stoppedProbes == 0 {
 				r.controller.Wake()
 			}
-			probe, _ := wire.ParseLinkProbe(body)
+			probe, timed := wire.ParseLinkProbe(body)
 			if l.service.noteProbe(probe, beats); probe.LastTrip > 0 {
 				l.delay.Store(int64(probe.LastTrip))
 				l.load.Store(probe.Load)
@@ -265,6 +267,10 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			if blocked := wire.ParseBlocked(body); blocked != nil {
 				l.blocked.Store(&blocked)
 				l.stores.noteBlocked(blocked, beats)
+			}
+			if timed && r.doors.anyIsFull(probe.Full, beats) {
+				probe.Full = true
+				probe.AppendTo(body[:0])
 			}
 			answeredIn = beats
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })

@@ -70,6 +70,14 @@ func (d *doors) hasOverloaded(now int64) bool {
 	return false
 }
 
+// anyIsFull takes one door's word on whether renewals fill it, and reports whether any has just said so.
+func (d *doors) anyIsFull(says bool, now int64) bool {
+	if says {
+		d.fullUntil.Store(now + quietBeats)
+	}
+	return now < d.fullUntil.Load()
+}
+
 // gatewaysToTell leaves a follower's new gateways out of its status, since they may still be dialling the leader. It needs d.mu.
 func (d *doors) gatewaysToTell(follows bool) []string {
 	return slices.DeleteFunc(d.gatewaysLocked(), func(addr string) bool {
@@ -81,6 +89,3 @@ func (d *doors) gatewaysToTell(follows bool) []string {
 		return follows
 	})
 }
-
-// Lagging implements door.Voter.
-func (r *Replica) Lagging() bool { return r.raft.Load().Lagging }

@@ -116,7 +116,8 @@ func asksToLeave(w *pb.Welcome) bool {
 }
 
 func (o *Doors) plan() {
-	if o.onTrial && o.need < dial.NeedDoorLater {
+	// A worker that a full cluster keeps waiting must cost it no more handshakes.
+	if o.onTrial && o.need < dial.NeedDoorLater || o.need == dial.NeedNothing && o.core.AwaitsFirstSession() {
 		return
 	}
 	c := o.judge

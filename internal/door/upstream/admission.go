@@ -17,8 +17,8 @@ type admission struct {
 	core     pace.Admission
 	quickest time.Duration // in the present second
 
-	slower, overloaded atomic.Bool
-	renewals           atomic.Int64
+	full, slower, overloaded atomic.Bool
+	renewals                 atomic.Int64
 }
 
 // OnSecond takes the door's cores, the bytes of appends that it took in the last second, and whether it paced them.
@@ -29,6 +29,7 @@ func (u *Upstream) OnSecond(cores float64, appendBytes uint64, pacing bool) {
 	wasClosed := a.core.Closed()
 	load := pace.Load{Cores: cores, Renewals: int(a.renewals.Swap(0)), AppendBytes: appendBytes, Pacing: pacing, Quickest: a.quickest}
 	a.core.OnSecond(load)
+	a.full.Store(a.core.Full())
 	a.slower.Store(a.core.Slower())
 	a.overloaded.Store(a.core.Overloaded())
 	if a.quickest = 0; a.core.Closed() && !wasClosed {
@@ -38,6 +39,18 @@ func (u *Upstream) OnSecond(cores float64, appendBytes uint64, pacing bool) {
 
 // Overloaded reports whether the door has a queue because of its load, which no other leader would shorten.
 func (u *Upstream) Overloaded() bool { return u.admission.overloaded.Load() }
+
+// Full reports whether renewals have filled this door in the last second. The servers tell all doors.
+func (u *Upstream) Full() bool { return u.admission.full.Load() }
+
+// AnyIsFull takes a server's word that some door is.
+func (u *Upstream) AnyIsFull() {
+	a := &u.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.core.Close()
+	a.slower.Store(true)
+}
 
 // TakesWorkers reports whether new sessions are opened through this door.
 func (u *Upstream) TakesWorkers() bool {

@@ -41,3 +41,12 @@ func TestADoorThatRenewalsFillPutsThemOffAndHasNewWorkersWait(t *testing.T) {
 		t.Errorf("a worker that leaves is told %v", refusal)
 	}
 }
+
+func TestADoorHasNewWorkersWaitIfAServerSaysThatAnotherIsFull(t *testing.T) {
+	u, servers := start(t)
+	servers[0].Out.Send(wire.TypeProbed, wire.LinkProbe{Full: true}.AppendTo)
+	doortest.Until(t, "new workers wait", func() bool { return !u.TakesWorkers() })
+	if u.OnSecond(1, 0, false); u.Full() || u.TakesWorkers() { // or the doors would keep each other closed
+		t.Errorf("a second later it says that it is full itself: %v, and takes workers: %v", u.Full(), u.TakesWorkers())
+	}
+}

@@ -103,7 +103,10 @@ func (l *link) onBeat() {
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load(), Overloaded: u.Overloaded() && u.cfg.Net.Versions().Current() >= version.V7}
+	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load()}
+	if u.cfg.Net.Versions().Current() >= version.V7 {
+		probe.Overloaded, probe.Full = u.Overloaded(), u.Full()
+	}
 	if l.bundlesSilent.Load() <= quietBeats {
 		probe.LastTrip = time.Duration(l.lastTrip.Load())
 	}
@@ -217,6 +220,9 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				trip := u.cfg.Clock.Now().Sub(clock.Instant(probe.SentAt))
 				u.cfg.Net.NoteTrip(l.id, trip)
 				l.lastTrip.Store(int64(health.Delay(trip, u.cfg.Net.Distance(l.id))))
+				if probe.Full {
+					u.AnyIsFull()
+				}
 			}
 		default:
 			err = fmt.Errorf("%w: a server sent a frame of type %d", wire.ErrGarbled, t)

@@ -55,7 +55,7 @@ func ParseProbed(body []byte) Probed {
 		LeaderIsLate: body[0]&probedLeaderIsLate != 0}
 }
 
-// LinkProbe is a door's probe of a server, which sends it back unchanged. It is coded as three u64s.
+// LinkProbe is a door's probe of a server, which sends it back with only Full changed. It is coded as three u64s.
 type LinkProbe struct {
 	// SentAt is a reading of the door's clock.
 	SentAt int64
@@ -65,14 +65,19 @@ type LinkProbe struct {
 	Load uint64
 	// Overloaded, from version 7, says that the door has a queue because of its load. It is coded in the top bit of Load.
 	Overloaded bool
+	// Full, from version 7, says that renewals fill the door, and in an answer that they fill any door. It is the next bit.
+	Full bool
 }
 
-const overloadedBit = 1 << 63
+const overloadedBit, fullBit = 1 << 63, 1 << 62
 
 // AppendTo appends the body of the probe, or of its answer.
 func (p LinkProbe) AppendTo(b []byte) []byte {
 	if p.Overloaded {
 		p.Load |= overloadedBit
+	}
+	if p.Full {
+		p.Load |= fullBit
 	}
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(p.SentAt)), uint64(p.LastTrip)), p.Load)
 }
@@ -83,5 +88,5 @@ func ParseLinkProbe(body []byte) (LinkProbe, bool) {
 		return LinkProbe{}, false
 	}
 	load := le.Uint64(body[16:])
-	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), load &^ overloadedBit, load >= overloadedBit}, true
+	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), load % fullBit, load&overloadedBit != 0, load&fullBit != 0}, true
 }

@@ -58,11 +58,29 @@ func (d *door) arrive(c *conn) {
 }
 
 func (d *door) accept() {
-	d.charge(d.costs.Accept)
 	c := d.unaccepted.pop()
 	c.stage = awaitsHello
-	d.countInUse(1)
-	d.spawn(func() { d.readHello(c) })
+	if d.countInUse(1); c.hungUp {
+		d.end(c)
+	} else {
+		d.charge(d.costs.Accept)
+		d.spawn(func() { d.readHello(c) })
+	}
+	yieldedAt := d.time()
+	if !d.newcomers.Lately(clock.Instant(yieldedAt)) {
+		d.acceptNext()
+		return
+	}
+	d.spawn(func() {
+		if rest := realdoor.AcceptRest(d.time()-yieldedAt, d.machine.cores); rest > 0 {
+			d.wakeAfter(rest*time.Duration(d.config.Scale), d.acceptNext)
+		} else {
+			d.acceptNext()
+		}
+	})
+}
+
+func (d *door) acceptNext() {
 	if d.accepting = d.unaccepted.len() > 0; d.accepting {
 		d.resume(d.accept)
 	}
@@ -136,7 +154,6 @@ func (d *door) handshake(c *conn) {
 		c.note(dial.Answered)
 		d.spawnAfter(clientHandshake+oneWay, func() { d.greet(c) })
 	})
-	d.pace.Lagging = d.server != nil && d.server.view.Lagging
 	if rest := d.pace.Rest(d.time()-began, clock.Instant(d.time())); rest > 0 {
 		d.wakeAfter(rest, d.endTurn)
 	} else {

@@ -18,9 +18,9 @@ const beat = wire.Beat
 
 // A link has both ends' state.
 type link struct {
-	overloaded bool // as the server has heard
-	door       *door
-	server     *server
+	overloaded, full bool // as the server has heard
+	door             *door
+	server           *server
 	// Renewals have the second of each pair.
 	up, down [2]*pipe
 
@@ -82,13 +82,18 @@ func (l *link) probe() {
 	if inTouch, _ := upstream.TouchAfter(l.silent); inTouch {
 		trip = l.lastTrip
 	}
-	overloaded := d.upstream.Overloaded()
+	overloaded, full := d.upstream.Overloaded(), d.upstream.Full()
 	l.up[0].send(0, func() {
-		l.overloaded = overloaded
+		l.overloaded, l.full = overloaded, full
 		if l.heard(); trip > 0 {
 			l.delay = trip
 		}
-		l.toDoor(0, func() { l.lastTrip = health.Delay(d.time()-sentAt, 2*oneWay) })
+		anyIsFull := slices.ContainsFunc(l.server.links, func(other *link) bool { return other.full && !other.doorEnded })
+		l.toDoor(0, func() {
+			if l.lastTrip = health.Delay(d.time()-sentAt, 2*oneWay); anyIsFull {
+				d.upstream.AnyIsFull()
+			}
+		})
 	})
 }
 
