@@ -49,7 +49,7 @@ func (c *Chooser) earn(sentAt clock.Instant) {
 
 // AnsweredElsewhere takes another door's answer to what was sent at that time.
 func (c *Chooser) AnsweredElsewhere(sentAt clock.Instant) {
-	c.opening.heardAt, c.opening.packetAt = c.now, c.now
+	c.opening.heardAt, c.opening.packetAt, c.delay.starved = c.now, c.now, false
 	c.earn(sentAt)
 }
 

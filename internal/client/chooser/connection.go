@@ -135,6 +135,7 @@ func (c *Chooser) Probed(answer wire.Probed) {
 		return
 	}
 	if c.Heard(); w.probing {
+		c.noteProbed(answer, w.probedAt)
 		if w.arrivedUpTo = w.probedAt; !c.path.rerouted { // or else the end of a long pause would pass for an overload
 			c.delay.probed(w.probedAt, c.now)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -36,6 +37,10 @@ type delay struct {
 	// The latest probe that was answered was sent at probedAt, and took probeTrip.
 	probedAt  clock.Instant
 	probeTrip time.Duration
+	// idleAt is when the latest probe was sent whose answer could be timed, if that was prompt and told of a leader, or else 0.
+	idleAt clock.Instant
+	// starved says that a timer has been late since the last answer.
+	starved bool
 	// outageAt is when the door last said that it had no leader. A wait through an election says nothing of load.
 	outageAt clock.Instant
 
@@ -65,10 +70,27 @@ func (d *delay) probed(sentAt, now clock.Instant) {
 	d.atLeast(d.probeTrip, now)
 }
 
+func (c *Chooser) noteProbed(answer wire.Probed, sentAt clock.Instant) {
+	if c.delay.idleAt = 0; isSound(answer) && c.now.Sub(sentAt) < c.delay.distance+promptly {
+		c.delay.idleAt = sentAt
+	}
+}
+
+// SeesNoLoad reports whether the latest answers of the door and of the service were prompt. A long Delay is then only a guess.
+func (c *Chooser) SeesNoLoad() bool {
+	return c.delay.idleAt != 0 && c.allowance.prompt && !c.delay.starved
+}
+
+// IsIgnored reports whether a session is short of time, though its door has meanwhile shown no load. That door is stuck or
+// packets are lost, so more tries help.
+func (c *Chooser) IsIgnored() bool {
+	return c.IsExpiring() && c.SeesNoLoad() && c.delay.idleAt >= c.expiry.since
+}
+
 // Answered takes the service's answer to an append that was sent at that time.
 func (c *Chooser) Answered(sentAt clock.Instant) {
 	d, took := &c.delay, c.now.Sub(sentAt)
-	if took < d.distance || !d.measured {
+	if d.starved = false; took < d.distance || !d.measured {
 		d.distance, d.measured = min(took, farthest), true
 	}
 	if c.earn(sentAt); sentAt < d.outageAt {
@@ -87,7 +109,10 @@ func (c *Chooser) Renewed(sentAt clock.Instant) {
 }
 
 // LateTimer takes a sign that this process is short of CPU. An answer then waits here both to be asked for and to be read.
-func (c *Chooser) LateTimer(by time.Duration) { c.delay.atLeast(2*min(by, longestDelay), c.now) }
+func (c *Chooser) LateTimer(by time.Duration) {
+	c.delay.atLeast(2*min(by, longestDelay), c.now)
+	c.delay.starved = c.delay.starved || by >= promptly
+}
 
 // Delay returns how long answers have lately taken at most.
 func (c *Chooser) Delay() time.Duration { return c.delay.is }

@@ -144,6 +144,7 @@ func (c *Chooser) PathProbed(answer wire.Probed, latest bool) {
 	p := &c.path
 	if p.unanswered > 0 && latest {
 		c.delay.probed(p.probedAt, c.now)
+		c.noteProbed(answer, p.probedAt)
 		c.noteFailures(p.unanswered - 1)
 	} else if p.unanswered > 0 {
 		c.delay.probed(p.silentSince, c.now)

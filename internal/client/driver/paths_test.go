@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,8 @@ type ports struct {
 	barred  atomic.Bool     // so that a notice answers all but the opening of a new pass
 	ticket  datagram.Ticket // of the client's pass
 	sockets atomic.Int32
+	copies  atomic.Bool  // of renewals are answered
+	loss    atomic.Int32 // per cent, each way
 }
 
 func (c *cluster) startWithDatagrams() *ports {
@@ -53,7 +56,7 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 			return
 		}
 		d := c.await(context.Background(), addr, paused)
-		if p.blocked.Load() || d.condition == killed || d.condition == unreachable {
+		if p.blocked.Load() || p.loses() || d.condition == killed || d.condition == unreachable {
 			continue
 		}
 		var reply []byte
@@ -64,6 +67,8 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 			path, reply, _ = o.Accept(datagram.NewKey(), 0)
 		} else if p.barred.Load() && d.condition == well {
 			reply = datagram.Notice(p.ticket, nil, 0)
+		} else if copied, err := p.Open(packet[:n]); err == nil && p.copies.Load() && d.condition == well {
+			reply = copied.Reply(wire.AppendMessage(nil, respond(new(pb.Request))))
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
 			if request.IsPiece() {
 				pieces = pieces.Join(&request)
@@ -97,9 +102,13 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 		if p.slow.Load() == addr {
 			delay = 400 * time.Millisecond
 		}
-		time.AfterFunc(delay, func() { _, _ = conn.Write(reply) })
+		if !p.loses() {
+			time.AfterFunc(delay, func() { _, _ = conn.Write(reply) })
+		}
 	}
 }
+
+func (p *ports) loses() bool { return rand.Int32N(100) < p.loss.Load() }
 
 func TestAClientThatHasStoppedKeepsNoSocket(t *testing.T) {
 	repeat(t, 1, 3, 1, func(c *cluster) {

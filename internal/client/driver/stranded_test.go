@@ -121,3 +121,23 @@ func TestKnownBugAWorkerWithoutUDPStaysAmongGatewaysThatAnswerOnlyProbes(t *test
 	})
 	knownbug.Expect(t, longest > lease/4, "a worker goes from gateway to gateway until its session has ended")
 }
+
+// Chance can take every try, so this counts. Over half of the sessions ended before a worker hurried, and about one in 500 does.
+func TestAWorkerKeepsItsLeaseBesideStuckGatewaysThoughDatagramsAreLost(t *testing.T) {
+	for _, spread := range []time.Duration{0, 20 * time.Second} {
+		ended := 0
+		repeat(t, 24, 3, 3, func(c *cluster) {
+			c.spread = spread
+			p := c.startWithDatagrams()
+			time.Sleep(2*lease + rand.N(lease))
+			p.copies.Store(true)
+			p.loss.Store(30)
+			if c.set(stuck, c.gateways...); c.lapse() > lease/5 {
+				ended++
+			}
+		})
+		if ended > 3 {
+			t.Errorf("with a spread of %v, %d sessions have ended", spread, ended)
+		}
+	}
+}

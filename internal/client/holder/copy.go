@@ -38,7 +38,11 @@ func (s *Session) mayCopy() bool { return s.core.sendDatagram != nil && !s.isStr
 
 func (s *Session) sendCopy(r *pb.RenewRequest) {
 	c := s.core
-	if s.mayCopy() {
+	copies := 1
+	if c.doors.IsIgnored() { // one to a server, and one to a gateway
+		copies = 2
+	}
+	for ; copies > 0 && s.mayCopy(); copies-- {
 		c.sendDatagram(r, s.route.copies)
 		s.route.copies++
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// Tries are this share of the lease apart, and twice the delay of answers. Outside a crowd it is half of that share, up to longestRenewalRetry.
 	retryShare, longestRenewalRetry = 5, time.Second
-	// While only datagrams can get through, it is hurriedShare of the time that the service still keeps the session, down to leastShare of the lease.
+	// While only datagrams can get through, or an idle door ignores the tries, it is hurriedShare of the time that the service still keeps the session, down to leastShare of the lease.
 	hurriedShare, leastShare = 16, 30
 	// A door that has failed passes on no notice of a grant or a recall, and only a renewal shows that to an idle client.
 	longestRenewalGap = 10 * time.Second
@@ -49,7 +49,7 @@ func (s *Session) renew() {
 		return
 	}
 	by, late := s.ownWay(), s.isLate()
-	if late && c.doors.IsThrifty() && c.doors.DatagramsPass() && s.mayCopy() { // the two routes take turns
+	if late && c.doors.IsThrifty() && (s.route.tries < 3 || !c.doors.IsIgnored()) && c.doors.DatagramsPass() && s.mayCopy() { // the two routes take turns
 		if late = s.route.tries%2 == 1; late {
 			by = noWay
 		}
@@ -62,7 +62,7 @@ func (s *Session) renew() {
 // isLate reports whether an earlier try is unconfirmed, unless all answers take that long.
 func (s *Session) isLate() bool {
 	c := s.core
-	return s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || !c.connected || !c.hasWorkingWay() || c.isBehindOwnTraffic())
+	return s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || !c.connected || !c.hasWorkingWay() || c.isBehindOwnTraffic() || c.doors.SeesNoLoad())
 }
 
 func (c *Core) hasWorkingWay() bool { return c.doors.PathWorks() || c.doors.ConnectionWorks() }
@@ -129,13 +129,13 @@ func (s *Session) retryAfter() time.Duration {
 	c, retry := s.core, s.duration/retryShare
 	left := s.validity.deadline.Sub(c.now) + retry // the service keeps the session that much longer than the holder
 	crowd, expiring := c.doors.InCrowd(), c.doors.IsExpiring()
-	if left > 0 && (c.isBehindOwnTraffic() || !c.connected && !crowd) {
+	if left > 0 && (c.isBehindOwnTraffic() || !c.connected && !crowd || c.doors.IsIgnored() && s.mayCopy()) {
 		return min(max(left/hurriedShare, s.duration/leastShare), longestRenewalRetry)
 	}
 	if !crowd || expiring && s.mayCopy() {
 		retry = min(retry/2, longestRenewalRetry)
 	}
-	if crowd || !expiring || c.hasWorkingWay() {
+	if !c.doors.SeesNoLoad() && (crowd || !expiring || c.hasWorkingWay()) {
 		retry = c.doors.Stretch(retry)
 	}
 	if left > 0 { // however slow the answers are, some tries may be lost
