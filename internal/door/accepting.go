@@ -67,11 +67,11 @@ func (d *Door) accept(raw net.Conn) {
 	go c.serve()
 }
 
-// giveWay does nothing unless new clients are coming. Any other connection may be that of a worker whose door has failed.
+// giveWay does nothing unless new clients are coming, or must wait. Otherwise a connection may be that of a worker whose door has failed.
 func (d *Door) giveWay(cores int) {
 	d.mu.Lock()
 	newClients := d.newcomers.Lately(d.cfg.Clock.Now())
-	if d.mu.Unlock(); !newClients {
+	if d.mu.Unlock(); !newClients && d.upstream.TakesWorkers() {
 		return
 	}
 	clk := clock.Steady(d.cfg.Clock)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -64,7 +65,7 @@ func TestADoorRestsBetweenConnectionsOnlyWhileNewClientsComeAndOtherWorkWaits(t 
 		rests                bool
 	}{{0, 0, false}, {time.Millisecond, 0, false}, {20 * time.Millisecond, 0, true}, {time.Hour, 0, true}, {20 * time.Millisecond, 2 * time.Second, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			d := &Door{cfg: Config{TLS: new(tls.Config), Clock: busyClock{steady: &steppingClock{step: c.yield}}}, ctx: context.Background()}
+			d := &Door{cfg: Config{TLS: new(tls.Config), Clock: busyClock{steady: &steppingClock{step: c.yield}}}, ctx: context.Background(), upstream: new(upstream.Upstream)}
 			d.newcomers.Add(d.cfg.Clock.Now().Add(-c.sinceBulletin), 1)
 			l, began := &abandoned{left: queued}, time.Now()
 			d.Serve(l, nil)
