@@ -48,7 +48,7 @@ func runMachine() {
 // work is one worker's life. One that loses its lease does not come back, so that the table shows the loss.
 func work(index int) {
 	count("came")
-	ctx, from := context.Background(), net.IPv4(127, 1, byte(*machine), byte(1+index / *machines % 8)) // one address has too few ports
+	ctx, from := context.Background(), net.IPv4(127, 1, byte(*machine), byte(1 + index / *machines % 8)) // one address has too few ports
 	config := driftproof.Config{Logger: slog.New(slog.DiscardHandler), Lease: *lease}
 	config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
 		count("dials")
