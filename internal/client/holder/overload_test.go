@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // overloadedCrowd returns a client in a crowd whose last append took a second.
@@ -70,4 +71,21 @@ func TestABacklogIsNotBegunOnThePath(t *testing.T) {
 	h.want("it gathers", len(h.send(l, backlog))+len(h.datagrams()) == 0)
 	h.tell(nil, first...)
 	h.want("each goes once", len(h.copies()) == backlog && len(h.datagrams()) == 0)
+}
+
+// The reply to a call does not say which appends the door holds.
+func TestKnownBugAnAnsweredRenewalPutsOffTheProbeForALostAppend(t *testing.T) {
+	probedAfter := func(answered bool) (waited time.Duration) {
+		h, l := overloadedCrowd(t)
+		renewal := h.nextRenewal()
+		h.want("a renewal on the path", renewal.onPath)
+		h.sendOnPath(l)
+		for h.pathProbes = 0; h.pathProbes == 0 && waited < testLease; waited += time.Millisecond {
+			if h.pass(time.Millisecond); answered && waited == 900*time.Millisecond {
+				h.reply(renewal, testHold)
+			}
+		}
+		return waited
+	}
+	knownbug.Expect(t, probedAfter(true) > probedAfter(false), "the answer to a renewal begins the wait for a lost append's probe anew")
 }
