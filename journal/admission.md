@@ -67,4 +67,4 @@ These are single runs with TLS, with all nodes on one core of a busy machine, an
 | 30,000 with leases of 4 s, two gateways | They closed at about 8,400, with the same calm for 24 s. After they had opened again, 7,499 leases were lost. The fleet's own two cores were full by then, so this run proves less |
 
 So a real door closes when it should, but **admission does not yet keep the admitted safe.** We infer two causes. Newcomers' handshakes keep their quarter of a door that is closed. And each door decides alone, so a server's door, which has
-few renewals, admits those that a gateway has refused. The next thing to try is one decision for the cluster, carried by the links' probes.
+few renewals, admits those that a gateway has refused. [A later entry](accepting-last.md) deals with both.

@@ -10,7 +10,7 @@ only once established workers had felt the crowd.
 Handshakes get a quarter of the cores, always. A turn's time is taken by the clock, so a process that is short of CPU gives them a quarter of what it gets. Up to 50 ms are saved up, so a few handshakes never rest.
 Bulletins are signed on as many cores again, and do not wait behind handshakes, or clients would take the door for silent.
 
-We tried no other share. With four gateways of eight cores it allows about 13,000 handshakes a second. A server that lags behind its log gives them a sixteenth, as an overloaded one did before. We have no run in which that gains anything.
+We tried no other share. With four gateways of eight cores it allows about 13,000 handshakes a second. A server that lags behind its log gives them a sixteenth, as an overloaded one did before. We have no run in which that gains anything, and it [has gone since](accepting-last.md).
 **Accepting a connection is outside the share,** and in the simulation 40,000 workers that all ask three servers for bulletins in the same instant cause an election if all nodes have only three cores.
 
 ## A start of 40,000

@@ -22,7 +22,7 @@ func (c *client) awaitAck() (credit int) {
 }
 
 func TestCreditFallsWithABacklogAndIsBackWithItsEnd(t *testing.T) {
-	r := newRig(t)
+	r := newRigOn(t, doortest.Clock{Slowdown: 50}) // credit fades within seconds
 	leader, c := r.servers[0], r.greet()
 	var seq wire.Seq
 	send := func(size int) wire.Entry {

@@ -30,11 +30,16 @@ func must[T any](v T, err error) T {
 
 // newRig returns a door whose timers of these durations never fire.
 func newRig(t *testing.T, never ...time.Duration) *rig {
+	return newRigOn(t, doortest.Clock{Never: never})
+}
+
+func newRigOn(t *testing.T, clk doortest.Clock) *rig {
 	t.Parallel()
+	clk.Never = append(clk.Never, beat, upstream.DialTimeout)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	r := &rig{t: t, addr: l.Addr().String(), servers: doortest.Start(t)}
 	r.door = Start(Config{Cluster: "test", Addr: r.addr, Seeds: r.servers.Members(), Net: doortest.Network(t, 0),
-		Clock: doortest.Clock{Never: append(never, beat, upstream.DialTimeout)}, Logger: slog.New(slog.DiscardHandler)})
+		Clock: clk, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(r.door.Close)
 	r.door.Serve(l, func(net.Conn) {})
 	r.lead(r.servers[0], 1)

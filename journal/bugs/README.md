@@ -169,6 +169,8 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [Names with several addresses, and addresses with several gateways, cost leases](names-and-shared-addresses-cost-leases.md)
 - [Idle clients kept dialling full gateways](python-clients-dial-full-gateways-for-ever.md)
 - [A late handshake for frames brought more dials to a swamped door](late-handshake-for-frames-brings-more-dials.md)
+- [New workers that kept coming to a full cluster ended the leases of those that were there](newcomers-end-the-leases-of-admitted-workers.md)
+- [A Go worker lost its leases beside a stuck gateway, if datagrams were lost too](stuck-gateway-and-lost-datagrams-end-a-session.md)
 - [An Error from Java's hook for waits ended the client](error-from-javas-wait-hook-ends-the-client.md)
 
 **State was out of date, or not kept**

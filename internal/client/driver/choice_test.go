@@ -170,3 +170,22 @@ func TestOnlyANewDoorsShareOfClientsDialsItAcrossASlowSite(t *testing.T) {
 		c.want(dials == 0 || c.door() == added, "a client that stays has dialled %d times", dials)
 	})
 }
+
+func TestAWorkerThatMustWaitMovesToABetterDoorOnlyOnceItIsAdmitted(t *testing.T) {
+	repeat(t, 5, 2, 3, func(c *cluster) {
+		c.set(killed, c.gateways...)
+		c.change(func(d *door) { d.closed = true }, c.all()...)
+		c.connect()
+		c.client.Lock()
+		c.client.Core.Open(7, lease, "worker", nil)
+		c.client.Unlock()
+		c.count()
+		c.set(well, c.gateways...)
+		time.Sleep(time.Minute)
+		dials, _ := c.count()
+		c.want(dials == 0, "it has dialled %d times while it waited", dials)
+		c.change(func(d *door) { d.closed = false }, c.all()...)
+		time.Sleep(10 * time.Second)
+		c.want(slices.Contains(c.gateways, c.door()), "it has stayed at %s", c.door())
+	})
+}

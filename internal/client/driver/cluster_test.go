@@ -41,6 +41,8 @@ type door struct {
 	lag   time.Duration // of answers, beyond that
 	zone  string
 	slow  bool
+	// closed has new sessions wait.
+	closed bool
 	// full says that it takes no standbys, and saysFull that its Welcome tells so.
 	full, saysFull bool
 }
@@ -235,7 +237,11 @@ func (c *cluster) answer(out *wire.Outbox, addr string, d door, f frame) {
 		id, body, _ := wire.SplitID(f.body)
 		request := new(pb.Request)
 		_ = wire.ParseMessage(body, request)
-		out.SendCall(wire.TypeReply, id, respond(request))
+		response := respond(request)
+		if d.closed && request.GetOpenSession() != nil {
+			response = pb.Failure(&pb.Error{Code: pb.Code_CODE_UNAVAILABLE, RetryAfterMs: 2000})
+		}
+		out.SendCall(wire.TypeReply, id, response)
 	}
 }
 

@@ -141,3 +141,21 @@ func TestAWorkerKeepsItsLeaseBesideStuckGatewaysThoughDatagramsAreLost(t *testin
 		}
 	}
 }
+
+// Slow answers look like an overload, in which more tries would do harm.
+func TestKnownBugACrowdWithSlowAnswersCanLoseALeaseToLostDatagrams(t *testing.T) {
+	ended := false
+	for run := 0; run < 300 && !ended; run++ {
+		repeat(t, 1, 3, 3, func(c *cluster) {
+			c.spread = 20 * time.Second
+			p := c.startWithDatagrams()
+			c.change(func(d *door) { d.lag = time.Second / 2 }, c.all()...)
+			time.Sleep(2*lease + rand.N(lease))
+			p.copies.Store(true)
+			p.loss.Store(30)
+			c.set(stuck, c.door())
+			ended = c.lapse() > lease/4
+		})
+	}
+	knownbug.Expect(t, ended, "a session ends though half of its copies would be answered")
+}

@@ -97,7 +97,12 @@ type Clock struct {
 	clock.System
 	// Never are the durations whose timers do not fire.
 	Never []time.Duration
+	// Slowdown, unless it is 0, divides its readings. Its timers keep their speed.
+	Slowdown clock.Instant
 }
+
+// Now implements clock.Clock.
+func (c Clock) Now() clock.Instant { return c.System.Now() / max(c.Slowdown, 1) }
 
 // AfterFunc implements clock.Clock.
 func (c Clock) AfterFunc(d time.Duration, f func()) clock.Timer {

@@ -59,6 +59,12 @@ func TestWorkersBeyondCapacityDoNotStopThoseThatWereAdmitted(t *testing.T) {
 	m.fail(t)
 }
 
+// Real workers then lose leases too, as bench/crowd shows.
+func TestKnownBugAFleetAtTheNodesLimitDoesNotOutlastAGatewaysDeath(t *testing.T) {
+	t.Parallel()
+	loseAGateway(t, 48_000, 1).expect(t, "a fleet whose renewals fill the nodes is suspended when a gateway dies")
+}
+
 // capacity is about the most events a second that one core of nodes confirms, in large batches.
 const capacity = 250_000
 

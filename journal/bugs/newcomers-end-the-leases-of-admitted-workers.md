@@ -1,0 +1,18 @@
+# New workers that kept coming to a full cluster ended the leases of those that were there
+
+## Found by
+
+Real runs with all nodes on one core. `bench/crowd` repeats them.
+
+## Cause
+
+Each door decided alone whether it was full, so a server's door admitted those that the gateways refused. And nothing bounded the work of accepting connections and signing bulletins.
+
+## Fix
+
+One full door closes all, and a door accepts new clients only with the CPU that its other work leaves. [The entry](../accepting-last.md) has the figures, and says which losses are left.
+
+## Test
+
+`TestWorkersBeyondCapacityDoNotStopThoseThatWereAdmitted` in `stormsim`, which was an expected failure. `TestAllDoorsHearThatOneIsFullUntilItStopsSayingSo` in `replica`, and
+`TestADoorRestsBetweenConnectionsOnlyWhileNewClientsComeAndOtherWorkWaits` in `door`.
