@@ -26,7 +26,9 @@ The kernel dropped no datagram. So renewals waited, in the run queues and the so
 
 ## The design
 
-- **One full door closes all.** A link's probe says that renewals fill the door, and each server's answer says whether any door has said so. A door repeats only its own finding, or they would keep each other closed.
+- **One full door closes all.** A link's probe says that renewals fill the door, and the leader's answer says whether any door says so. A door repeats only its own finding, or they would keep each other closed.
+  At first a door also said so when 100 renewals a second were 1 s late, so one gateway with a slow link closed an idle cluster. And any server kept the word for some beats, which a frozen clock made for good.
+  A slow gateway can still close all doors, if it has 1,500 renewals a second for each thread and few appends.
 - **A door accepts last.** While clients ask it for bulletins, or new workers must wait, it yields after each connection. If that takes over 2 ms, it rests for four times the excess, divided by its cores.
   The others wait in the kernel. One that has hung up there is closed unread.
 - **A worker stays at a door that works until its first session is open.**

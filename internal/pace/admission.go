@@ -61,8 +61,10 @@ func (a *Admission) OnSecond(l Load) {
 	}
 	queued, renewing := l.Quickest-a.quickest, uint64(l.Renewals)*renewalBytes
 	hasQueue, work := l.Pacing || queued > longQueue, float64(renewing+l.AppendBytes)
-	many := hasQueue && float64(l.Renewals) >= renewalsForACore*l.Cores || queued > longest && l.Renewals >= fewRenewals
-	if a.left, a.full = max(a.left-1, 0), many && renewing >= l.AppendBytes; a.full {
+	mostly := renewing >= l.AppendBytes
+	a.left, a.full = max(a.left-1, 0), mostly && hasQueue && float64(l.Renewals) >= renewalsForACore*l.Cores
+	// A full leader and a slow link look alike to one door. So that is no word for the others, which see a full leader themselves.
+	if a.full || mostly && queued > longest && l.Renewals >= fewRenewals {
 		a.Close()
 	}
 	if hasQueue {

@@ -87,3 +87,13 @@ func TestAQueueIsPutDownToLoadOnlyIfMoreWorkIsDone(t *testing.T) {
 		}
 	}
 }
+
+func TestADoorWhoseFewRenewalsAreLateClosesNoOther(t *testing.T) {
+	for renewals, full := range map[int]bool{120: false, 5000: true} {
+		var a Admission
+		a.OnSecond(Load{Cores: 2, Quickest: soon})
+		if a.OnSecond(Load{Cores: 2, Renewals: renewals, Quickest: 1500 * time.Millisecond}); !a.Closed() || a.Full() != full {
+			t.Errorf("with %d late renewals a door is closed: %v, and says that it is full: %v", renewals, a.Closed(), a.Full())
+		}
+	}
+}

@@ -25,8 +25,6 @@ const (
 
 // doors are the doors that are linked to this server.
 type doors struct {
-	fullUntil atomic.Int64 // see anyIsFull
-
 	self  uint64 // this server
 	mu    sync.RWMutex
 	last  uint32
@@ -268,7 +266,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 				l.blocked.Store(&blocked)
 				l.stores.noteBlocked(blocked, beats)
 			}
-			if timed && r.doors.anyIsFull(probe.Full, beats) {
+			if timed && r.doors.anyIsFull() {
 				probe.Full = true
 				probe.AppendTo(body[:0])
 			}

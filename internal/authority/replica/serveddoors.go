@@ -25,13 +25,15 @@ type service struct {
 	old       atomic.Bool
 	// overloadedUntil is set while the door says that it has more load than it can pass on.
 	overloadedUntil atomic.Int64
+	// full is as in the door's latest probe.
+	full atomic.Bool
 }
 
 func (s *service) noteProbe(p wire.LinkProbe, now int64) {
 	if s.deafUntil = 0; p.LastTrip == 0 {
 		s.deafUntil = now + silentBeats
 	}
-	if p.Overloaded {
+	if s.full.Store(p.Full); p.Overloaded {
 		s.overloadedUntil.Store(now + servedBeats)
 	}
 	s.noteArrival(now)
@@ -70,12 +72,15 @@ func (d *doors) hasOverloaded(now int64) bool {
 	return false
 }
 
-// anyIsFull takes one door's word on whether renewals fill it, and reports whether any has just said so.
-func (d *doors) anyIsFull(says bool, now int64) bool {
-	if says {
-		d.fullUntil.Store(now + quietBeats)
+func (d *doors) anyIsFull() bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
+		if l.service.full.Load() {
+			return true
+		}
 	}
-	return now < d.fullUntil.Load()
+	return false
 }
 
 // gatewaysToTell leaves a follower's new gateways out of its status, since they may still be dialling the leader. It needs d.mu.

@@ -3,7 +3,6 @@ package replica
 import (
 	"net"
 	"testing"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -44,15 +43,10 @@ func TestAllDoorsHearThatOneIsFullUntilItStopsSayingSo(t *testing.T) {
 	if busy(false) || idle(false) {
 		t.Fatal("a door is said to be full, though none has said so")
 	}
-	for tries := 1; !busy(true) || !idle(false); tries++ { // the word lasts for a few beats
-		if tries == 100 {
-			t.Fatal("the other door does not hear of it")
-		}
+	if !busy(true) || !idle(false) {
+		t.Fatal("the other door does not hear of it")
 	}
-	for end := r.beats.Load() + quietBeats; r.beats.Load() < end; time.Sleep(beat / 2) {
-		idle(false)
-	}
-	if idle(false) {
+	if busy(false) || idle(false) { // with no wait, since the server's clock may stand still
 		t.Error("the word has outlasted the door's")
 	}
 }

@@ -43,7 +43,7 @@ func (u *Upstream) Overloaded() bool { return u.admission.overloaded.Load() }
 // Full reports whether renewals have filled this door in the last second. The servers tell all doors.
 func (u *Upstream) Full() bool { return u.admission.full.Load() }
 
-// AnyIsFull takes a server's word that some door is.
+// AnyIsFull takes the leader's word that some door is.
 func (u *Upstream) AnyIsFull() {
 	a := &u.admission
 	a.mu.Lock()

@@ -42,7 +42,7 @@ func TestADoorThatRenewalsFillPutsThemOffAndHasNewWorkersWait(t *testing.T) {
 	}
 }
 
-func TestADoorHasNewWorkersWaitIfAServerSaysThatAnotherIsFull(t *testing.T) {
+func TestADoorHasNewWorkersWaitIfTheLeaderSaysThatAnotherIsFull(t *testing.T) {
 	u, servers := start(t)
 	servers[0].Out.Send(wire.TypeProbed, wire.LinkProbe{Full: true}.AppendTo)
 	doortest.Until(t, "new workers wait", func() bool { return !u.TakesWorkers() })

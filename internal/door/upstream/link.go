@@ -220,7 +220,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				trip := u.cfg.Clock.Now().Sub(clock.Instant(probe.SentAt))
 				u.cfg.Net.NoteTrip(l.id, trip)
 				l.lastTrip.Store(int64(health.Delay(trip, u.cfg.Net.Distance(l.id))))
-				if probe.Full {
+				if probe.Full && u.View().Leader == l.id {
 					u.AnyIsFull()
 				}
 			}

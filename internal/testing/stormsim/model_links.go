@@ -90,7 +90,7 @@ func (l *link) probe() {
 		}
 		anyIsFull := slices.ContainsFunc(l.server.links, func(other *link) bool { return other.full && !other.doorEnded })
 		l.toDoor(0, func() {
-			if l.lastTrip = health.Delay(d.time()-sentAt, 2*oneWay); anyIsFull {
+			if l.lastTrip = health.Delay(d.time()-sentAt, 2*oneWay); anyIsFull && d.leader == l {
 				d.upstream.AnyIsFull()
 			}
 		})
