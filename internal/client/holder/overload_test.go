@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -88,4 +89,20 @@ func TestKnownBugAnAnsweredRenewalPutsOffTheProbeForALostAppend(t *testing.T) {
 		return waited
 	}
 	knownbug.Expect(t, probedAfter(true) > probedAfter(false), "the answer to a renewal begins the wait for a lost append's probe anew")
+}
+
+// Workers that fill their own link lose about three packets in ten there, while their door has room and so gives them credit.
+func TestKnownBugACrowdOnAFullLinkTriesTooFewRenewals(t *testing.T) {
+	const loss, fleet = 0.3, 100_000
+	h, _ := overloadedCrowd(t)
+	copies := 0
+	h.core.UseDatagrams(func(*pb.RenewRequest, int) { copies++ })
+	renewal := h.nextRenewal()
+	h.pass(time.Second)
+	h.reply(renewal, testHold)
+	for range testLease / time.Millisecond {
+		h.pass(time.Millisecond)
+	}
+	packets := copies + len(takeAll(h.harness, (*pb.Request).GetRenew))
+	knownbug.Expect(t, fleet*math.Pow(loss, float64(packets)) > 1, "some workers of a fleet lose every renewal of a lease time")
 }
