@@ -71,7 +71,8 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	return nil
 }
 
-// TryRetention describes each reader that a rule's age limit would pass at once, and each that the rule may pass later. It needs cluster version 7.
+// TryRetention describes each reader that a rule's age limit would pass at once, and each that the rule may pass later.
+// For a removal, it judges the wider rule that would then apply. It needs cluster version 7.
 func (a Admin) TryRetention(ctx context.Context, r Retention) (wouldPass, mayPass []string, _ error) {
 	rule, err := r.message()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -35,7 +36,8 @@ func (b *Backup) Whole() error {
 	return fmt.Errorf("the backup lacks events %d to %d of %q (stretches that it lacks: %d)", h.First, h.End-1, b.State.AppendName(nil, h.Shard), len(b.Holes))
 }
 
-// NoneLost fails if a new backup lacks events that the cluster has not trimmed. It calls firstsKept only if the runs are trimmed
+// NoneLost fails if a new backup lacks events that the cluster has not trimmed, or that its own state keeps for a reader.
+// It calls firstsKept only if the runs are trimmed
 // further than the backup's state. That must give the first kept number of each stream in Freed, as of some instant during the call.
 func (b *Backup) NoneLost(firstsKept func() (map[string]wire.Seq, error)) error {
 	if err := b.Whole(); err != nil {
@@ -51,6 +53,14 @@ func (b *Backup) NoneLost(firstsKept func() (map[string]wire.Seq, error)) error 
 		if end := b.Freed[name]; end > firsts[name] {
 			return fmt.Errorf("events of %q below %d are on no disk. See `driftproof set accept-loss`", name, end)
 		}
+	}
+	if s, reader, found := query.FirstAwaited(b.State, b.freed); found {
+		who := reader.String()
+		if reader.Kind == "" {
+			who = "the inbox's first pool"
+		}
+		return fmt.Errorf("events of %q below %d were freed before they were copied, and at the backup's instant %s still needed them: "+
+			"take it again, or take it into a repository with --to, which keeps what each try has copied", b.State.AppendName(nil, s.Shard), s.Before, who)
 	}
 	return nil
 }

@@ -8,10 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	versions "github.com/driftproof/driftproof/internal/version"
 )
 
 // freedTo30 are runs that have freed events which their state keeps, as after a trim that a vouch has lost.
@@ -29,6 +32,23 @@ func TestANewBackupIsRefusedIfItLacksEventsThatTheClusterKeeps(t *testing.T) {
 			if (err != nil) != refused || refused && !strings.Contains(err.Error(), `"kept" below 31`) {
 				t.Errorf("the cluster keeps the stream from %d on, and the check gave %v", first, err)
 			}
+		}
+	}
+}
+
+// The cluster's group has read on since the backup's instant, so the cluster was right to trim.
+func TestANewBackupIsRefusedIfItLacksEventsThatItsRulesKeepForAReader(t *testing.T) {
+	for _, waitFor := range [][]string{nil, {"g"}} {
+		b, err := Open(t.Context(), withRuns(t, version, freedTo30))
+		must(t, err)
+		b.State.BeginAt(versions.V7)
+		var out state.Outcome
+		must(t, b.State.Apply(b.Index+1, wire.CommandsEntry(wire.KindCommands, 0,
+			&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: "kept"}}}},
+			&pb.Request{Body: &pb.Request_PutRetention{PutRetention: &pb.RetentionRule{Name: "kept", MaxAgeMs: 1, WaitFor: waitFor}}}), &out))
+		err = b.NoneLost(func() (map[string]wire.Seq, error) { return map[string]wire.Seq{"kept": 31}, nil })
+		if (err != nil) != (waitFor != nil) || err != nil && !strings.Contains(err.Error(), `the group "g" still needed`) {
+			t.Errorf("under a rule that waits for %q, the check gave %v", waitFor, err)
 		}
 	}
 }

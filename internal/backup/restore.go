@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -31,6 +32,8 @@ type Backup struct {
 	// Only the cluster can say whether it has trimmed them since, or has lost the events.
 	Freed map[string]wire.Seq
 
+	// freed has the same events, run by run.
+	freed []query.Stretch
 	// runs has one set's after another, each oldest first.
 	runs []storedRun
 	// earlier, unless nil, has each stream's next number in an earlier backup, whose runs are left out of runs.
@@ -109,11 +112,12 @@ func (b *Backup) checkEvents() error {
 // trimAsRuns trims the state as far as the runs are trimmed. A node may have rewritten a run while the backup was
 // being taken, without events that were trimmed meanwhile.
 func (b *Backup) trimAsRuns() error {
-	b.Freed = map[string]wire.Seq{}
-	return b.eachSpan(func(_ int, span run.Span) {
+	b.Freed, b.freed = map[string]wire.Seq{}, nil
+	return b.eachSpan(func(i int, span run.Span) {
 		if next := b.next(span.Shard); span.Trimmed && !span.Gap && span.First < next {
 			if end := min(span.End, next); end > b.firstKept(span.Shard) {
 				b.Freed[string(b.State.AppendName(nil, span.Shard))] = end
+				b.freed = append(b.freed, query.Stretch{Shard: span.Shard, Before: end, Set: b.runs[i].set, Index: b.runs[i].Through})
 			}
 			b.State.Restore().Trim(span.Shard, min(span.End, next))
 		}

@@ -103,22 +103,26 @@ func (c retentionSetCmd) Run(a *app) error {
 	}
 	rule := driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes), Strict: c.Strict, WaitFor: c.WaitFor}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		admin := client.Admin()
-		var notes []string
-		if !c.Force {
-			passed, later, err := admin.TryRetention(ctx, rule)
-			if notes, err = later, readersUnknown(ctx, admin, err); err != nil {
-				return err
-			} else if len(passed) > 0 {
-				return fmt.Errorf("%s, so this rule could delete events that are still needed: wait, have the rule wait, or add --force", strings.Join(passed, " and "))
-			}
-		}
-		err := admin.PutRetention(ctx, rule)
-		for i := 0; i < len(notes) && err == nil; i++ {
-			notef("%s", notes[i])
-		}
-		return err
+		return putRule(ctx, client.Admin(), rule, c.Force, "this rule could delete events that are still needed: wait, have the rule wait, or add --force")
 	})
+}
+
+// putRule sets or removes a rule, unless that would pass a reader at once.
+func putRule(ctx context.Context, admin driftproof.Admin, rule driftproof.Retention, force bool, harm string) error {
+	var notes []string
+	if !force {
+		passed, later, err := admin.TryRetention(ctx, rule)
+		if notes, err = later, readersUnknown(ctx, admin, err); err != nil {
+			return err
+		} else if len(passed) > 0 {
+			return fmt.Errorf("%s, so %s", strings.Join(passed, " and "), harm)
+		}
+	}
+	err := admin.PutRetention(ctx, rule)
+	for i := 0; i < len(notes) && err == nil; i++ {
+		notef("%s", notes[i])
+	}
+	return err
 }
 
 // readersUnknown returns the error of a question about readers, or nil if the cluster is too old to be asked.
@@ -134,7 +138,10 @@ func readersUnknown(ctx context.Context, admin driftproof.Admin, err error) erro
 	return nil
 }
 
-type retentionRemoveCmd struct{ ruleName }
+type retentionRemoveCmd struct {
+	ruleName
+	Force bool `help:"Remove it though the wider rule that then applies would delete what a reader still needs."`
+}
 
 func (c retentionRemoveCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
@@ -143,7 +150,8 @@ func (c retentionRemoveCmd) Run(a *app) error {
 			return err
 		}
 		// It is sent even if there is no such rule, since a command that sets one may still be on its way.
-		if err := client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix}); err != nil {
+		if err := putRule(ctx, client.Admin(), driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix}, c.Force,
+			"the wider rule that then applies could delete events that are still needed: wait, lengthen this rule instead, or add --force"); err != nil {
 			return err
 		}
 		// A slip here would leave in force a rule that goes on deleting.

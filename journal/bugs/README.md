@@ -484,6 +484,8 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [A mistyped seek let an age limit delete unhandled events](seek-past-the-end-lets-an-age-limit-delete.md)
 - [An empty snapshot replaced a worker's only real one](empty-snapshot-replaces-the-only-real-one.md)
 - [`retention list` gave a tenant the names of other tenants' groups](listed-rule-names-other-tenants-groups.md)
+- [A backup in one file lacked events that its own readers needed](file-backup-lacks-events-that-its-readers-need.md)
+- [`retention remove` let a wider rule delete what readers needed](retention-remove-passes-readers.md)
 - [`retention set` missed readers that `trim` found](retention-set-misses-readers-that-trim-finds.md)
 - [A position from before the upgrade let a rule pass its group](position-from-before-the-upgrade-lets-a-rule-pass-its-group.md)
 - [A position's time ran ahead with several sets](position-is-ahead-of-its-time-with-several-sets.md)

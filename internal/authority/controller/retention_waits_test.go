@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -62,5 +63,12 @@ func TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed(t *testing.T) {
 	handle("late", "9")
 	if trims := allowed(); len(trims) != 1 || trims[0].before != 6 {
 		t.Errorf("the pools have handled 5 and 9 events, and allow %v", trims)
+	}
+
+	// A backup's check must agree with retention.
+	apply(&pb.Request{Body: &pb.Request_PutRetention{PutRetention: &pb.RetentionRule{Name: "in/0", MaxAgeMs: 1}}})
+	id, _ := m.Lookup("in/0")
+	if s, reader, _ := query.FirstAwaited(m, []query.Stretch{{Shard: id, Before: 6}, {Shard: id, Before: 7}}); s.Before != 7 || reader.Name != "early" {
+		t.Errorf("%v awaits %+v", reader, s)
 	}
 }

@@ -185,6 +185,15 @@ func (g *savedGroup) position(share int) position {
 	return position{}
 }
 
+// passed reports whether the group has had a stretch, or is gone.
+func (g *savedGroup) passed(s Stretch) bool {
+	if len(g.cursors) == 0 {
+		return true
+	}
+	p := g.position(int(g.split.ShareOf(s.Shard)))
+	return p.passed(s.Set, s.Shard, s.Before, s.Index)
+}
+
 // unreadBy describes the readers that would stop if a stream were trimmed below a number.
 func (a Call) unreadBy(info *pb.ShardInfo, before wire.Seq) (described []string, err error) {
 	var s stream
@@ -258,11 +267,8 @@ func (a Call) groupsBefore(s stream, before wire.Seq, groups []string) (readers 
 		g, err := savedBy(a.server.View, name)
 		if err != nil {
 			return nil, err
-		} else if len(g.cursors) == 0 {
-			continue
 		}
-		p := g.position(int(g.split.ShareOf(s.id)))
-		if slices.ContainsFunc(s.sources, func(src Source) bool { return !p.passed(src.Set, s.id, before, index) }) {
+		if slices.ContainsFunc(s.sources, func(src Source) bool { return !g.passed(Stretch{s.id, before, src.Set, index}) }) {
 			readers = append(readers, Reader{AGroup, name})
 		}
 	}

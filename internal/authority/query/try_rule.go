@@ -13,7 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
-// TryRule says which readers a retention rule would pass if it were set. It counts those that the key does not reach, too.
+// TryRule says which readers a retention rule would pass if it were set, or removed. It counts those that the key does not reach, too.
 func (a Call) TryRule(rule *pb.RetentionRule) (*pb.Response, error) {
 	t := ruleTrial{Call: a, rule: rule}
 	var groups, inboxes []string
@@ -24,7 +24,9 @@ func (a Call) TryRule(rule *pb.RetentionRule) (*pb.Response, error) {
 			return g.SkipsEveryTrim() || !t.overlaps(g.Prefix)
 		})
 		inboxes = slices.DeleteFunc(m.Inboxes(), func(name string) bool { return !t.overlaps(name + "/") })
-		t.old, err = m.RuleReplacedBy(a.key, rule)
+		if t.old, err = m.RuleReplacedBy(a.key, rule); t.old != nil { // to remove none changes nothing
+			t.rule = m.RuleInEffect(rule)
+		}
 		return err
 	}); err != nil {
 		return nil, err

@@ -93,6 +93,17 @@ func (m *Machine) RuleReplacedBy(key uint64, rule *pb.RetentionRule) (*pb.Retent
 	return nil, nil
 }
 
+// RuleInEffect returns the limits that a rule would put on its streams. For a removal, those are the next wider rule's, if any.
+func (rb *ruleBook) RuleInEffect(rule *pb.RetentionRule) *pb.RetentionRule {
+	around := rb.ruleAround(rule)
+	if !isRemoval(rule) || around == nil {
+		return rule
+	}
+	around = proto.CloneOf(around)
+	around.Name, around.IsPrefix = rule.GetName(), rule.GetIsPrefix()
+	return around
+}
+
 // SkipsEveryTrim reports whether no trim stops the group.
 func (g *Group) SkipsEveryTrim() bool { return g.trimsSkipped == everyTrim }
 

@@ -104,3 +104,17 @@ func TestARuleAsksBeforeItPassesAGroupThatItsKeyDoesNotReach(t *testing.T) {
 		t.Errorf("a rule beyond the key's reach gave %v: %s", err, out)
 	}
 }
+
+func TestRemovingARuleAsksBeforeAWiderOnePassesAReader(t *testing.T) {
+	t.Parallel()
+	c, client := withHandledInbox(t)
+	check(t, snapshotAtStart(t, client, "state/0"))
+	for _, narrow := range []string{"in/", "state/"} {
+		succeeds(t, c.command("retention", "set", narrow, "--prefix", "--max-age", "1d"))
+	}
+	succeeds(t, c.command("retention", "set", "", "--prefix", "--max-age", "1ms", "--strict", "--force"))
+	fails(t, c.command("retention", "remove", "in/", "--prefix"), `the workers' state in "state"`, "--force")
+	fails(t, c.command("retention", "remove", "state/", "--prefix"), "latest snapshot", "--force")
+	succeeds(t, c.command("retention", "remove", "in/", "--prefix", "--force"))
+	awaitEmpty(t, client, "in/0")
+}
