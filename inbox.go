@@ -398,7 +398,7 @@ func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, erro
 			}
 			checkedAt = now
 		}
-		if r.keeper != nil {
+		if r.keeper != nil && r.last > 0 {
 			if err := cmp.Or(r.send(), r.keeper.saveIfDue(ctx)); err != nil {
 				return nil, err
 			}
@@ -502,6 +502,11 @@ func (r *inboxReader) checkNoOtherInboxFits(ctx context.Context) error {
 
 // take moves past an event, unless it fails.
 func (r *inboxReader) take(ctx context.Context, e Event, handle func(Event) ([]Item, error)) error {
+	if r.keeper != nil && r.last == 0 {
+		if err := r.keeper.saveFirst(ctx); err != nil {
+			return err
+		}
+	}
 	items, err := handle(e)
 	if err != nil {
 		return err

@@ -100,7 +100,7 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		k.exists, k.saved, k.size = handled > 0, handled, len(data) // one at 0 may be of a deleted inbox, and then holds nothing back
+		k.exists, k.saved, k.size = true, handled, len(data)
 		return k.state.UnmarshalBinary(data)
 	}
 }
@@ -136,6 +136,14 @@ func (k *stateKeeper) replay(ctx context.Context, from *Seq) error {
 		}
 	}
 	return fmt.Errorf("%s ends before its event %d", k.partition(), k.last)
+}
+
+// saveFirst is called when the partition's first event has come, and has yet to be handled. Until then the inbox could be deleted
+// and created again, and the servers count no snapshot that is older than its inbox.
+func (k *stateKeeper) saveFirst(ctx context.Context) error {
+	k.exists = false
+	k.due = k.client.clock.Now()
+	return k.saveIfDue(ctx)
 }
 
 // saveIfDue is called between two pages.

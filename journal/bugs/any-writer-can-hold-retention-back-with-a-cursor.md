@@ -18,7 +18,8 @@ The cursor's form was the only evidence, and every writer chooses its cursor.
 From version 7, apply refuses a cursor of that form if it names an inbox which the writer's key does not reach. One that was written before its inbox existed could not be checked.
 So an inbox notes the index of its creation, and a snapshot counts only if its stream has been appended to since.
 **That opened a loss,** which a second trial found: an empty inbox can be deleted and created again, and the clients took their snapshots from before for good ones, so they wrote no other.
-Only a snapshot before the first event can be that old, so each grant now writes that one again (`TestEachGrantBeforeTheFirstEventTakesASnapshot`). A strict rule spares no snapshot, so the rules of earlier releases also keep their meaning.
+Only the snapshot before the first event can be that old. To write it again at each grant missed workers that keep running. So it is now written when that event has come, after which the inbox cannot be deleted
+(`TestAStateHoldsBackAnInboxThatWasCreatedAgain`). A strict rule spares no snapshot, so the rules of earlier releases also keep their meaning.
 
 The first fix left apply alone, and counted a snapshot only if every key that could write its stream also reached the inbox. **That was a loss:** to create a narrower key over a real state's snapshots let retention delete them.
 It asked who could write, where the question was who had written.

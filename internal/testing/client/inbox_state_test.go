@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/inbox"
 )
 
 var errCrashed = errors.New("crashed")
@@ -160,12 +161,21 @@ func TestTwoPoolsOfOneProgramKeepTheirSnapshotsApart(t *testing.T) {
 	r.want(60, 59)
 }
 
-// An empty inbox may have been deleted and created again, and the servers count no snapshot that is older than its inbox.
-func TestEachGrantBeforeTheFirstEventTakesASnapshot(t *testing.T) {
-	r := startTallying(t, 100)
-	r.want(1, 0)
-	r.want(1, 0)
-	if info := must(r.c.Describe(r.ctx, "state/scans/0"))(t); info.Next != 3 {
-		t.Errorf("two grants before the first event took %d snapshots", info.Next-1)
+// The servers count no snapshot that is older than its inbox.
+func TestAStateHoldsBackAnInboxThatWasCreatedAgain(t *testing.T) {
+	r := startTallying(t, 0)
+	b, ended := must(r.c.AcquireBlock(r.ctx, "scans", 0))(t), make(chan error, 1)
+	store := must(r.c.Acquire(r.ctx, "state/scans/0"))(t)
+	must(store.Append([]byte("1 1 0"+inbox.SuffixOf("in")), must(new(tally).MarshalBinary())(t)))(t)
+	check(t, store.Release(r.ctx))
+	check(t, r.c.Admin().DeletePool(r.ctx, "in"))
+	check(t, r.c.Admin().PutInbox(r.ctx, driftproof.Inbox{Name: "in", Partitions: 1}))
+	go func() { ended <- b.ReadInboxWithState("in", "state", &tally{crashAt: 50}) }()
+	p := must(r.c.NewProducer(r.ctx, "in", driftproof.ProducerOptions{}))(t)
+	sendAll(r.ctx, t, p, 1, 100)
+	must(p.Flush(r.ctx))(t)
+	wantError(t, <-ended, errCrashed)
+	if readers := must(r.c.Admin().UnreadBy(r.ctx, "in/0", 101))(t); !strings.Contains(strings.Join(readers, " "), "state/scans") {
+		t.Errorf("the inbox's events are needed by %q", readers)
 	}
 }

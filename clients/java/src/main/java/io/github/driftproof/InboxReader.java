@@ -60,6 +60,9 @@ final class InboxReader {
         ReadOptions.after(handled, ANY_MARK).request.toBuilder().setShard(partition).build();
     try (var events = new Results<>(new StreamRead(doors, request, true))) {
       for (Event event = next(events); event != null && !block.isDraining(); ) {
+        if (keeper != null && handled == 0) {
+          keeper.saveFirst();
+        }
         List<Item> items = place.apply(event);
         if (block.isDraining()) {
           return; // a function that has swallowed the interrupt may have returned too little
@@ -76,7 +79,7 @@ final class InboxReader {
       if (block.index() == 0 && System.nanoTime() - checkedAt >= CHECK_GAP.toNanos()) {
         checkPartitions();
       }
-      if (keeper != null) {
+      if (keeper != null && handled > 0) {
         keeper.saveIfDue(handled);
       }
       try {

@@ -115,7 +115,7 @@ final class StateKeeper {
         info = now;
         continue;
       }
-      exists = handled > 0; // one at 0 may be of a deleted inbox, and then holds nothing back
+      exists = true;
       saved = handled;
       size = data.size();
       state.restore(data.toByteArray());
@@ -145,6 +145,16 @@ final class StateKeeper {
       throw Errors.invalid("%s ends before an event that the state needs", shard);
     }
     return event;
+  }
+
+  /**
+   * Is called when the partition's first event has come, and has yet to be handled. Until then the
+   * inbox could be created again, and the servers count no snapshot that is older than its inbox.
+   */
+  void saveFirst() throws InterruptedException {
+    exists = false;
+    due = System.nanoTime();
+    saveIfDue(0);
   }
 
   /** Is called between two events, with the last that was handled. */
