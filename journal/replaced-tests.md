@@ -728,7 +728,7 @@ Nobody but the author of the change has checked it.
 | --- | --- |
 | The conformance rule `ReconnectingIsPaced` | Its case and its limit are the same. Two more clients run beside it, except for Go, whose doors hang up later or sooner. The test's network now reads the first byte of a connection that it will drop |
 | `TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox` | Its steps are unchanged, and are in two functions that Java's test shares |
-| `TestAppendsResumeSoonAfterARebootOnceEveryGatewayHasAnswered` and `models/roll.pml` | Gone with [the roll call](roll-call-after-a-reboot.md), whose 2 s they pinned. Its expected failure keeps its steps, and must now pass: `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` |
+| `TestAppendsResumeSoonAfterARebootOnceEveryGatewayHasAnswered` and `models/roll.pml` | Gone with [the roll call](roll-call-after-a-reboot.md), whose 2 s they pinned. Its expected failure must now pass, as `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf`. The gateway is muted for 4 s, as in the tests beside it. The 5 s that it had failed one run in three, since a clock that is a tenth fast ends the wait after 5.45 s, before the next dial |
 
 ## Accepting last
 

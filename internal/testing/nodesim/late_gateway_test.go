@@ -73,7 +73,7 @@ func TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf(t *testing.T) {
 		w.locked(putBack)
 		healFirst()
 		w.expectNoCommit()
-		w.sleep(5 * time.Second)
+		w.sleep(4 * time.Second)
 		healSecond()
 		w.awaitStatus(halted)
 	})
