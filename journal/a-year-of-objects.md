@@ -76,7 +76,7 @@ Three single runs at full size came last, on that host, and none met its bounds.
 | `short-reads` | 31% | The reads' p99 was 452 ms, and the appends' 772 ms, so it says little |
 | `harborline-steady` for 120 s, with windows of 60 MB, `archive_after` at 10 s and the mock | 2.3% | A server's runs grew steadily to 4.6 GB, so archiving did not keep up. The p99 went from 113 to 145 ms, and the group fell 49 s behind |
 
-No promise was broken in the two that ended. Why the archive fell behind was not looked into. At a twenty-fifth of that load, with windows as much smaller, a server's runs stayed between 20 and 28 MB.
+No promise was broken in the two that ended. The archive fell behind [for its merges](keeping-up-with-the-archive.md). At a twenty-fifth of that load, with windows as much smaller, a server's runs stayed between 20 and 28 MB.
 
 A rule that expired 13 days of a year at once removed 1,100 objects from a follower's list in 72 s, where 0.6.0 deleted 2 in 30 s at ten days. Real indexes take longer to read.
 

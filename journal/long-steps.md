@@ -25,7 +25,8 @@ A set that loses slots records where all streams end, as of that entry.
 | **The same, at each server's own pace** | Chosen. The list is a function of the state at one index, so its making need not be replicated. A snapshot finishes it first. No format or rule changes |
 
 Each later snapshot had also cloned and coded the whole list in one step. It now shares the list, and codes it without the machine's lock.
-What is left is one allocation of 16 bytes a stream. It is quick when the memory is new to the process, and must be cleared when it is not.
+That left one allocation of 16 bytes a stream, which must be cleared unless the memory is new to the process. The list is now made in pieces of 64 streams, as they are first needed, and a snapshot joins those without the lock.
+By turns on a quiet machine, with 2 million streams, the longest step had a median of 2.8 ms before and 0.5 after, in nine runs each. The worst were 11.4 ms before, and 4.7 and 5.8 after.
 
 ## A revoked key, and a new cap
 
@@ -45,4 +46,4 @@ The names now remember which ids count up in a row, so a row is judged by its fi
 `BenchmarkAdoption` has 2 million free streams. The longest of three steps fell from 147 to 5.9 ms, and with partitions from 164 to 6.5 ms. That misses the 5 ms, and is the time that it takes to read 128 MB.
 Less would need a summary of each chunk of records, which every append would have to keep. Streams that are held are still marked one by one, which was not timed.
 
-Run again beside that, revoking a key took 1.5 ms, a new cap 2.3 ms and a scrape 0.15 ms. `set drain` took 1.8, 1.9, 2.9, 8.1, 9.7 and 19 ms in six runs, so it misses the target half the time. We take that to be its allocation of 32 MB, but did not profile it.
+Run again beside that, revoking a key took 1.5 ms, a new cap 2.3 ms and a scrape 0.15 ms. `set drain` took 1.8, 1.9, 2.9, 8.1, 9.7 and 19 ms in six runs, before its list was made in pieces.

@@ -118,6 +118,32 @@ func TestKnownBugAcceptLossRefusesAnObjectThatWasNeverCommitted(t *testing.T) {
 	}
 }
 
+// Objects were merged, and the archive then went back to the parts. No node has the merged one's index.
+func TestKnownBugALostMergeOfObjectsStaysIfANodeHasTheIndexOfAPart(t *testing.T) {
+	t.Parallel()
+	mends := func(archivedParts int) bool {
+		n, _, r := withManyObjects(t, archivedParts)
+		n.addWindows(2*(2-archivedParts), 200)
+		n.settle()
+		parts := n.runs()[:2]
+		lost := run.Info{Extent: parts.Joined(topLevel), Events: parts[0].Events + parts[1].Events, Bytes: 1 << 10}
+		must(t, n.tryAttach())
+		r.runs = []string{lost.Name()}
+		_ = n.tryArchive(r, true) // it fails for the lost object
+		if _, err := n.node.TakeCopies(t.Context(), 0, new(pb.Member)); err != nil {
+			t.Fatal(err)
+		}
+		must(t, n.tidy(Trims{}))
+		err := n.tryArchive(r, true)
+		must(t, n.readAll())
+		return err == nil && !slices.Contains(r.runs, lost.Name())
+	}
+	if !mends(0) {
+		t.Fatal("the object stays lost, though both parts are on the disk")
+	}
+	knownbug.Expect(t, !mends(1), "a lost object stays in the ledger if a part of it is an earlier object")
+}
+
 // A stand-in has no cuts, so a backup that had ended inside it could not go on.
 func TestAnEarlierObjectWithNoEventsIsTakenForALostOne(t *testing.T) {
 	t.Parallel()

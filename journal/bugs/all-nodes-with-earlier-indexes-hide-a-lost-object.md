@@ -19,10 +19,18 @@ Each node reports the earlier object as a copy to save events from. A run is wri
 
 No fix was tried. The leader could order the rewrite for an object that has only such copies. That would be a new path in the code that gives events up, for a rare fault that an erasure cures.
 
+## The same after a merge
+
+The simulation's seed 901575 fails so in about one run of four. An erasure had merged two small objects, and the archive went back at once. By the nodes' files and logs, only the leader had fetched the merged index,
+and it had evicted that. `set accept-loss` took one part back as a run, and the nodes still had the other's index. Every event was there, so "nothing is lost" was right.
+
+But the parts of a lost object are joined only if none is archived, so the ledger kept naming it. Without that condition in `areAllOf`, the test below passes. We left it in: a part that was put back is
+held until the next erasure has cleaned it, and an earlier object is not, so such a merge could commit erased events. We have not tried whether an erasure cures this case.
+
 ## Cost
 
 None, since nothing was changed.
 
 ## Test
 
-The trial `leads/all-nodes-with-earlier-indexes-hide-a-lost-object`.
+The trial `all-nodes-with-earlier-indexes-hide-a-lost-object`, and `TestKnownBugALostMergeOfObjectsStaysIfANodeHasTheIndexOfAPart` in `internal/storage`.
