@@ -89,3 +89,5 @@ The client's sending and its renewals have been rebuilt since 0.6.0 (daddc1d4), 
 1. **Does the loss of a quarter of the gateways cost 40,000 real processes a third of what it did in 0.6.0, and no lease?** And where does a calm append's time go? This needs the 51 VMs of the last runs, with both commits on the same ones.
 2. **Do 100,000 workers at a million events a second, in three zones and with a consumer group, start within 20 s and outlast a zone?** Is their p99 a fifth of that of 0.6.0? This needs about 60 VMs, since a tunnel limits what a gateway carries.
 3. **What breaks first when the load rises further?** The same VMs can show that.
+
+[Another entry](five-years-on-separate-machines.md) answers the last two, and [a third](where-the-time-goes-on-many-machines.md) says where the time goes.
