@@ -36,7 +36,7 @@ Tests already run the commands of several pages, and check every link. None of t
 ## Shortening it by structure
 
 By release 0.7.0 the README and the docs had 56,968 words, without the pages on older releases. The aim was 35,000, with no loss of a reason, limit, format, method or upgrade step.
-**That aim was missed.** They now have 47,291 words, as `wc -w` counts, and the next cut would be such a loss.
+**That aim was missed.** They now have 47,952 words, as `wc -w` counts, and the next cut would be such a loss.
 
 | Option | Result |
 | --- | --- |
@@ -56,28 +56,28 @@ The new steps for a leaked key and the map of the folders outside `internal/` ad
 | README | 915 | 881 | Its first screen, a worker, the limits and the figures |
 | concepts | 1,308 | 629 | The terms that several pages need |
 | writing-a-worker | 1,460 | 1,343 | The whole program, its five rules, and the conditions of a takeover |
-| inboxes | 2,201 | 1,694 | Code in three languages, the rules that keep a replay from losing events, and the format of a snapshot's cursor |
+| inboxes | 2,201 | 1,726 | Code in three languages, the rules that keep a replay from losing events, and the format of a snapshot's cursor |
 | consumer-groups | 1,278 | 1,050 | The limits of skips and resizes, and the steps that change a feed's shares |
 | partitioned-sources | 987 | 820 | Two programs, and the cases in which a partition stops |
-| migrating, pools, subjects, export, fencing-your-database | 2,951 | 2,742 | Each is one method, or one list of limits, that stands nowhere else |
-| backup | 3,140 | 1,871 | The steps of a restore, and the room that each command needs |
-| storage | 2,905 | 2,106 | Limits of disk space, the bucket's rights, and the steps of a move |
+| migrating, pools, subjects, export, fencing-your-database | 2,951 | 2,763 | Each is one method, or one list of limits, that stands nowhere else |
+| backup | 3,140 | 1,906 | The steps of a restore, and the room that each command needs |
+| storage | 2,905 | 2,108 | Limits of disk space, the bucket's rights, and the steps of a move |
 | runbook | 2,939 | 2,901 | One entry for each alert, which a test demands, and seven procedures. It gained the one for a leaked key |
 | deploying | 2,166 | 1,869 | Steps, which tests run |
 | security | 2,065 | 1,764 | What each key and certificate reaches, and where that ends |
 | recovery | 1,826 | 1,884 | It took over a restore's options and effects on readers. Each row is a case that needs another action |
 | monitoring | 1,947 | 1,205 | The name of every metric, which a test demands, and an example for each language |
 | zones, erasure | 1,745 | 1,432 | Layouts, costs, and what an erasure does not reach |
-| guarantees | 3,543 | 3,210 | Nearly half is the table of assumptions, each with its reason and its trial. The rest is the promises and their arithmetic |
-| http-api | 2,677 | 2,485 | It is the protocol: sixteen rules, the errors and the format of a bulletin |
+| guarantees | 3,543 | 3,308 | Nearly half is the table of assumptions, each with its reason and its trial. The rest is the promises and their arithmetic |
+| http-api | 2,677 | 2,486 | It is the protocol: sixteen rules, the errors and the format of a bulletin |
 | client | 2,103 | 1,760 | It took over what the other three pages repeated |
 | java, python, typescript | 3,034 | 2,047 | Mostly code that tests run, and each runtime's traps |
 | cli | 1,423 | 974 | Exit codes, variables and formats of output |
 | limits | 1,396 | 1,351 | Every row is a limit |
-| performance, comparison, known-issues | 4,705 | 4,705 | Figures with their methods, and a row for each open fault. They were not rewritten for length |
-| architecture | 4,510 | 3,082 | The map of the packages and the table of formats are half of it |
+| performance, comparison, known-issues | 4,705 | 5,149 | Figures with their methods, and a row for each open fault. They were not rewritten for length |
+| architecture | 4,510 | 3,110 | The map of the packages and the table of formats are half of it |
 | driftlab | 3,744 | 3,486 | The only whole description of scenario files and reports, and the method behind the figures |
-| **All** | 56,968 | 47,291 | |
+| **All** | 56,968 | 47,952 | |
 
 A script listed each old sentence of which under 62% of the words stood together anywhere in the new manual, about 550 in all. We read that list, and looked for each fact
 in the help, the comments, the error messages and the journal. That put about ten facts back, such as that a backup in one file holds no trimmed event. A second script paired similar sentences

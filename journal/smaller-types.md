@@ -42,24 +42,30 @@ The Go trials now have the Python harness do that. Moving the trials to `testing
 
 ## The counts
 
-"Now" is the commit "state: have the loader read every section, and Restore make every change outside the log". The review did not give its commands, so its figures are in brackets where ours differ.
+"Now" is the commit "storage, docs, journal: list a lost merge of objects, and give the archive's figures at full size". The review did not give its commands, so its figures are in brackets where ours differ.
 
 | | daddc1d4 | Now |
 | --- | --- | --- |
-| Product lines of Go | 118,351 (118,260) | 131,552 |
-| Methods of `state.Machine` | 392 | 344 |
-| The same, with its embedded parts | 523 | 507 |
+| Product lines of Go | 118,351 (118,260) | 132,230 |
+| Methods of `state.Machine` | 392 | 350 |
+| The same, with its embedded parts | 523 | 516 |
 | Of `holder.Core` | 161 | 109 |
-| Of `Replica` | 149 | 136 |
-| Of `storage.set` | 145 | 169 |
-| Numeric constants | 1,484 (1,518) | 1,659 |
+| Of `Replica` | 149 | 134 |
+| Of `storage.set` | 145 | 172 |
+| Numeric constants | 1,484 (1,518) | 1,663 |
 | Ways to slow a writer | 13 | 11 |
 | Routes of a renewal | 5 | 5 |
 | Causes for a leader to give way | 6 | 6 |
 | A server's files against old disks | 6 | 6 |
-| Lines for accepting a loss | 3,970 (3,989) | 4,040 |
+| Lines for accepting a loss | 3,970 (3,989) | 4,050 |
+| Go files in the root, with tests | 35 | 22 |
+| Words of `docs/`, as the review counted | 55,705 | 54,576 |
+| Words of the README and `docs/`, without the pages on older releases | 51,423 | 47,952 |
+| Words of the README | 3,161 | 881 |
+| Terms in the glossary | 88 | 28 |
 
-So the three types that the review named are smaller, while the product has grown by a ninth, and `storage.set` by a sixth.
+So the three types that the review named are smaller, while the product has grown by a ninth, and `storage.set` by nearly a fifth.
+The manual had grown to 56,968 words before it was shortened, and [its entry](manual.md#shortening-it-by-structure) says what bounds it.
 
 ```sh
 product() { (ls *.go; find internal -name '*.go' ! -path '*/testing/*' ! -path '*/pb/*') | grep -v _test.go; }
@@ -70,6 +76,7 @@ methods authority/state '(Machine|step|streams|sessionTable|poolTable|waitLists|
 product | xargs awk '/^\t*const \(/ {c=1; next} c && /^\t*\)/ {c=0} (c || /^\t*const /) && sub(/^[^=\/]*= /, "") && !/^["`]/ {
   sub(/\/\/.*/, ""); if (/[0-9]|time\./) n += split($0, a, ", ")} END {print n}'
 product | grep -E 'salvage|loss|stand_in|abandoned_remote' | grep -vE 'pathloss|client/' | xargs cat | wc -l
+cat README.md docs/known-issues.md docs/{guide,operate,reference,internals}/*.md | wc -w
 ```
 
 Four rows were counted by reading:
