@@ -82,6 +82,6 @@ That run also ended with a violation, whose text we did not keep. With the same 
 | Archiving at 4 times the rate of arrival | 105, 128 and 123 MB/s for a run of 1 GiB on 32 quiet cores, or 2.9 to 3.6 times. One of 4 GiB had 4.3 | Three transfers follow each other. The upload took 3.8 s where the mock's speeds allow 0.9, and the two read-backs 2.0 and 2.2 s where they allow 1.4. Reading one object back while the next is uploaded would halve that, and was not built |
 | A p99 of 50 ms for short reads | 230 ms in one run of `short-reads` with 0.3% steal, with a p50 of 2.9 ms. The group caught up at 1.6 million events/s | The figure is of the whole run, and so includes the server's death, which the report does not tell from the rebuild |
 | Steps of under 5 ms in apply | [A drain](long-steps.md#the-ends-of-a-drained-set) took under 0.7 ms in seven runs of nine, and 4.7 and 5.8 in the others | The two slow runs were not profiled |
-| A p99 within 1.2 times the new cluster's, at a year | [Met over whole runs, and not in their last sixth](a-year-of-objects.md#measured), in runs of 40 s | No run of the whole 90 s has ended at full size |
+| A p99 within 1.2 times the new cluster's, at a year | [Met over whole runs, and not in their last sixth](a-year-of-objects.md#measured), in runs of 40 s | No run of the whole 90 s has ended at full size. One at 5,000 events/s kept every promise, with 2,716 lookups checked. It had 48% steal, so its waits show nothing, and the wiped server was not whole by its end |
 | An old stream's first event in 0.3 s | 0.16 s from a number, and 0.31 s from a time | [Its probes follow each other](fetching-ahead.md#measured) |
 | Erasing at 30 days in one day | 13 h, or 2 days if the store gives no checksums. Both are extrapolated | [Each patch is then read back twice](erasing-by-patches.md#the-roofline) |
