@@ -29,7 +29,7 @@ The kernel dropped no datagram. So renewals waited, in the run queues and the so
 - **One full door closes all.** A link's probe says that renewals fill the door, and the leader's answer says whether any door says so. A door repeats only its own finding, or they would keep each other closed.
   At first a door also said so when 100 renewals a second were 1 s late, so one gateway with a slow link closed an idle cluster. And any server kept the word for some beats, which a frozen clock made for good.
   A slow gateway can still close all doors, if it has 1,500 renewals a second for each thread and few appends.
-- **A door accepts last.** While clients ask it for bulletins, or new workers must wait, it yields after each connection. If that takes over 2 ms, it rests for four times the excess, divided by its cores.
+- **A door accepts last.** While new workers must wait, it yields after each connection. If that takes over 2 ms, it rests for four times the excess, divided by its cores.
   The others wait in the kernel. One that has hung up there is closed unread.
 - **A worker stays at a door that works until its first session is open.**
 
@@ -47,7 +47,12 @@ The first change alone took the lost leases from 6,015 to 2, in single real runs
 | Rest for four times the excess | 0 | 0, with a p99 of 0.6 s | Workers without UDP waited 1.7 s for another door, in place of 0.9 |
 | The same, and the timer's lateness counts too | 0 | 0, with a p99 of 1.1 s | No gain |
 | Always yield, and rest only after a bulletin | 0 | 0 | They waited 1.5 to 1.7 s |
-| **Yield and rest only after a bulletin, or while workers must wait** | 0 | 0 | See below |
+| Yield and rest only after a bulletin, or while workers must wait | 0 | 0 | **It cost a lease.** See below |
+| **Yield and rest only while workers must wait** | Not run | 0 in two seeds, and 6,640 to 10,776 in three | The doors close a second or two after the flood begins |
+
+[Resting after bulletins](patches/rest-after-bulletins.diff) was in the product for half an hour. A second tester then flooded one core with appends and 1,000 new clients, and reset the connections of a worker without UDP. It waited behind
+the newcomers for up to 14 s, and lost its lease in two runs of three, against none before. We had seen that it shares their queue, and had not tested it. That hazard remains while the doors are closed.
+A door must tell a returning worker from a newcomer before it can rest safely.
 
 [Fixed rests](admission.md#what-is-not-solved-the-newcomers-own-cost) had failed before. We infer that the servers' doors, which take the bulletins, never rested then, since they never closed.
 
@@ -57,7 +62,7 @@ Service time could stand still while renewals come late, but an overload that ou
 ## With real processes
 
 These are runs of `bench/crowd` for 62 s on a quiet machine, in turn, with all nodes on one core and 24,000 workers. The cells have the three runs. The first run before had steal, and never filled the core with workers.
-A door did not yet rest for being closed, but only after a bulletin.
+**They are not of the final rule:** a door rested after a bulletin, and not for being closed. The final rule has no such runs.
 
 | The workers come | | Admitted | Suspensions | Lost leases | Events/s at the end |
 | --- | --- | --- | --- | --- | --- |
@@ -74,6 +79,6 @@ So six runs of nine lost leases before, and two after. `cold-start` held all sha
 
 - **A door closes only once it has a queue.** Both runs that lost leases had admitted over 9,300 workers, which is about all that the core renews. Late tries then cost more than the reserve of a quarter.
   A door cannot find half of its capacity, since the servers' rounds fill a shared core at any load: they took 58% of it with 1,300 workers, and with 8,000.
-- **A start on full cores is slower.** In the simulation 4,000 workers take 21.6 s on one core, where they took 12.8. For 40,000 on eight cores it is 12.9 s, against 12.6.
+- **Resting after bulletins slowed a start on full cores.** In the simulation 4,000 workers took 21.6 s on one core, in place of 12.8.
 - **Newcomers are in each other's way.** One that gets too few bulletins gives up after 20 s, and its program starts again. So each dials about once in 3 s for as long as it waits, and a simulated core
-  at half of its capacity admits only 30 of them a second. Operators and health checks stand in the same queue. Before, it admitted next to none.
+  at half of its capacity admitted only 30 of them a second while it rested after bulletins. Operators and health checks stand in the same queue. Before, it admitted next to none.

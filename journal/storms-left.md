@@ -4,7 +4,7 @@
 
 | Target | Where it stands | What was tried, and what bounds the rest |
 | --- | --- | --- |
-| 32,000 workers on one core through a gateway's death, and 64,000 offered | Met in the simulation: no suspension in 10 and 15 seeds. Three of the 15 had an election | At 34,000, four of six seeds pass, and none at 48,000. Real fleets at that limit [can lose leases](accepting-last.md#what-is-left-and-what-it-costs) |
+| 32,000 workers on one core through a gateway's death, and 64,000 offered | In the simulation the first is met. The second is missed in three seeds of five | At 34,000, four of six seeds pass, and none at 48,000. Real fleets at that limit [can lose leases](accepting-last.md#what-is-left-and-what-it-costs) |
 | Goodput within 95% of the best | 91 to 95% in the simulation, and 61% in `overload` | [The controllers](the-door-sets-the-pace.md#the-controllers) that we tried. In the simulation, small batches at capacity cost more. `overload` has 20 connections, so no pause applies. Its cause has not been shown |
 | Takeovers within 13 s at three times capacity, with no election | Missed by about one seed in 30 | [Two commits in a row](one-rule-for-renewals.md#elections-and-takeovers-at-three-times-capacity) were made one. The elections that we traced were of a leader with a seventh of a core, which blamed its disk after 310 to 350 ms, or found itself slow |
 | A start of 40,000 in 10 s | 9.9 to 10.7 s on 32 cores that the workers share, and 12.9 s in the simulation on eight | [A cheaper start](handshake-share.md). A worker costs the nodes 1.9 ms, which is 9.5 s of eight cores |
@@ -14,6 +14,13 @@
 | A new client beside a dead and a silent address | It waits | [Two revoked nodes](asking-before-the-key.md#the-rule) can say all that the two sound doors do, so no rule starts that client and keeps its key from them |
 
 [The manual](../docs/reference/performance.md#during-failures) has the scenarios' figures.
+
+Two trials had stopped failing on two cores, so we ran each four times on five. Both stay listed.
+
+| Trial | Runs, and their steal | Verdict |
+| --- | --- | --- |
+| A region without gateways | 1.3 s with 2%, and 1.6, 1.8 and 2.1 s with over 50% | It once waited 2 to 3.5 s. It is better, but failed once, and we have not traced what changed |
+| Readers over HTTP | 18 to 44% of the cores, with 14 to 59% | Steal hides CPU time, and no change explains the one run with 87%. So nothing shows that it is fixed |
 
 ## Rules and constants
 

@@ -12,8 +12,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
-// A new connection costs as much as twenty renewals, and Go has no priorities. So while new clients are coming, a door lets all that is ready
-// run after each connection, and rests if that took long. They thus get only the CPU that the others leave, and wait in the kernel, where
+// A new connection costs as much as twenty renewals, and Go has no priorities. So while renewals fill the cluster, a door lets all that is ready
+// run after each connection, and rests if that took long. New clients thus get only the CPU that the others leave, and wait in the kernel, where
 // they cost nothing. See journal/accepting-last.md.
 const (
 	// A yield that takes no longer than calmYield has only let the new connection's own work run.
@@ -67,11 +67,9 @@ func (d *Door) accept(raw net.Conn) {
 	go c.serve()
 }
 
-// giveWay does nothing unless new clients are coming, or must wait. Otherwise a connection may be that of a worker whose door has failed.
+// giveWay does nothing while the cluster has room, since a worker that has lost its connection waits in the same queue.
 func (d *Door) giveWay(cores int) {
-	d.mu.Lock()
-	newClients := d.newcomers.Lately(d.cfg.Clock.Now())
-	if d.mu.Unlock(); !newClients && d.upstream.TakesWorkers() {
+	if d.upstream.TakesWorkers() {
 		return
 	}
 	clk := clock.Steady(d.cfg.Clock)

@@ -58,15 +58,17 @@ func (c *steppingClock) Now() clock.Instant {
 	return c.now
 }
 
-func TestADoorRestsBetweenConnectionsOnlyWhileNewClientsComeAndOtherWorkWaits(t *testing.T) {
+func TestADoorRestsBetweenConnectionsOnlyWhileTheClusterIsFullAndOtherWorkWaits(t *testing.T) {
 	const queued = 100
 	for _, c := range []struct {
-		yield, sinceBulletin time.Duration
-		rests                bool
-	}{{0, 0, false}, {time.Millisecond, 0, false}, {20 * time.Millisecond, 0, true}, {time.Hour, 0, true}, {20 * time.Millisecond, 2 * time.Second, false}} {
+		yield       time.Duration
+		full, rests bool
+	}{{0, true, false}, {time.Millisecond, true, false}, {20 * time.Millisecond, true, true}, {time.Hour, true, true}, {20 * time.Millisecond, false, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			d := &Door{cfg: Config{TLS: new(tls.Config), Clock: busyClock{steady: &steppingClock{step: c.yield}}}, ctx: context.Background(), upstream: new(upstream.Upstream)}
-			d.newcomers.Add(d.cfg.Clock.Now().Add(-c.sinceBulletin), 1)
+			if c.full {
+				d.upstream.AnyIsFull()
+			}
 			l, began := &abandoned{left: queued}, time.Now()
 			d.Serve(l, nil)
 			d.tasks.Wait()

@@ -21,11 +21,6 @@ func (n *Newcomers) Add(now clock.Instant, count int) time.Duration {
 	return ahead
 }
 
-// Lately reports whether any has asked in the last second.
-func (n *Newcomers) Lately(now clock.Instant) bool {
-	return n.unserved.at != 0 && now.Sub(n.unserved.at).Abs() < time.Second
-}
-
 // serveBulletin takes a connection to a TLS door that has begun in the clear, with these bytes.
 func (c *conn) serveBulletin(first []byte) {
 	d, request := c.door, append(make([]byte, 0, bulletin.MaxRequest), first...)

@@ -10,9 +10,9 @@ Each door decided alone whether it was full, so a server's door admitted those t
 
 ## Fix
 
-One full door closes all, and a door accepts new clients only with the CPU that its other work leaves. [The entry](../accepting-last.md) has the figures, and says which losses are left.
+It is partial. One full door closes all, and a closed door accepts connections only with the CPU that its other work leaves. [The entry](../accepting-last.md) has the figures, and says which losses are left.
 
 ## Test
 
-`TestWorkersBeyondCapacityDoNotStopThoseThatWereAdmitted` in `stormsim`, which was an expected failure. `TestAllDoorsHearThatOneIsFullUntilItStopsSayingSo` in `replica`, and
-`TestADoorRestsBetweenConnectionsOnlyWhileNewClientsComeAndOtherWorkWaits` in `door`.
+`TestAllDoorsHearThatOneIsFullUntilItStopsSayingSo` in `replica`, and
+`TestADoorRestsBetweenConnectionsOnlyWhileTheClusterIsFullAndOtherWorkWaits` in `door`.

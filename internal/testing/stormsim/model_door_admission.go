@@ -67,7 +67,7 @@ func (d *door) accept() {
 		d.spawn(func() { d.readHello(c) })
 	}
 	yieldedAt := d.time()
-	if !d.newcomers.Lately(clock.Instant(yieldedAt)) && d.upstream.TakesWorkers() {
+	if d.upstream.TakesWorkers() {
 		d.acceptNext()
 		return
 	}
