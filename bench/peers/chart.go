@@ -2,120 +2,121 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"html"
-	"math"
+	"os"
+	"slices"
 	"strconv"
 )
 
-// The chart's size and the edges of its plot, in pixels.
+// The chart's measures, in pixels.
 const (
-	chartWidth, chartHeight = 820, 500
-	plotLeft, plotRight     = 70, 790
-	plotTop, plotBottom     = 100, 440
+	chartWidth           = 960
+	namesWidth           = 110
+	panelWidth, barWidth = 285, 170 // a bar leaves room for its label
+	rowsTop, rowHeight   = 104, 36
 )
 
-// colors can be told apart with any kind of color blindness.
-var colors = [...]string{"#0072b2", "#d55e00", "#009e73"}
+var panels = []struct {
+	title, better string
+	figure        func(trial) float64
+}{
+	{"Events a second at a p99 of 10 ms", "More is better", func(t trial) float64 { return float64(t.Best.Rate) }},
+	{"The servers' CPU for an event, µs", "At that rate. Less is better", func(t trial) float64 { return t.Best.ServerCPU }},
+	{"Longest wait as the leader dies, ms", "At one rate for all. Less is better", func(t trial) float64 { return t.Kill.Longest }},
+}
 
-// axis maps the powers of ten from low to high onto the pixels from start to end.
-type axis struct{ low, high, start, end float64 }
+type chart struct {
+	File []byte `arg:"" type:"filecontent" help:"The lines of one or more runs. - is standard input."`
+}
 
-func newAxis(start, end float64) axis { return axis{math.Inf(1), math.Inf(-1), start, end} }
+func (c *chart) Run() error {
+	svg, err := drawChart(c.File)
+	if err == nil {
+		_, err = os.Stdout.Write(svg)
+	}
+	return err
+}
 
-func (a *axis) include(values ...float64) {
-	for _, v := range values {
-		if v > 0 {
-			a.low = min(a.low, math.Floor(math.Log10(v)))
-			a.high = max(a.high, math.Ceil(math.Log10(v)), a.low+1)
+// drawChart gives each system a bar for its median run, and a dot for every run.
+func drawChart(lines []byte) ([]byte, error) {
+	var trials []trial
+	for decoder := json.NewDecoder(bytes.NewReader(lines)); decoder.More(); {
+		var t trial
+		if err := decoder.Decode(&t); err != nil {
+			return nil, err
 		}
+		trials = append(trials, t)
 	}
-}
-
-func (a *axis) at(v float64) float64 {
-	return a.start + (math.Log10(v)-a.low)/(a.high-a.low)*(a.end-a.start)
-}
-
-// short writes a number to three digits, as in 231k.
-func short(v float64) string {
-	v, _ = strconv.ParseFloat(fmt.Sprintf("%.3g", v), 64)
-	switch {
-	case v >= 1e6:
-		return fmt.Sprint(v/1e6, "M")
-	case v >= 1e3:
-		return fmt.Sprint(v/1e3, "k")
-	}
-	return fmt.Sprint(v)
-}
-
-type canvas struct{ bytes.Buffer }
-
-func (c *canvas) line(x1, y1, x2, y2 float64, style string) {
-	fmt.Fprintf(c, `<line x1="%.1f" y1="%.1f" x2="%.1f" y2="%.1f" %s/>`+"\n", x1, y1, x2, y2, style)
-}
-
-func (c *canvas) text(x, y float64, style, text string) {
-	fmt.Fprintf(c, `<text x="%.1f" y="%.1f" %s>%s</text>`+"\n", x, y, style, html.EscapeString(text))
-}
-
-// drawChart draws a printed table as SVG, so that a table copied from a terminal is enough.
-func drawChart(table string) ([]byte, error) {
-	conditions, curves, err := parseTable(table)
-	if err != nil {
-		return nil, err
-	}
-	x, y := newAxis(plotLeft, plotRight), newAxis(plotBottom, plotTop)
-	y.include(targetP99)
-	for _, c := range curves {
-		x.include(c.rates...)
-		x.include(c.peak)
-		y.include(c.p99s...)
+	shown := slices.DeleteFunc(slices.Clone(systems), func(sys system) bool {
+		return !slices.ContainsFunc(trials, func(t trial) bool { return t.System == sys.name })
+	})
+	if len(shown) == 0 || slices.ContainsFunc(trials, func(t trial) bool { return t.Conns != trials[0].Conns }) {
+		return nil, errors.New("the chart needs one or more trials, all with the same number of connections")
 	}
 	var svg canvas
 	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="system-ui, sans-serif" font-size="13" fill="#333">
 <rect width="100%%" height="100%%" fill="#fff"/>
-`, chartWidth, chartHeight)
-	svg.text(plotLeft, 30, `font-size="18" font-weight="600"`, "Wait for a fenced append, synced on three servers")
-	svg.text(plotLeft, 50, `font-size="12" fill="#666"`, conditions)
-	svg.grid(x, y)
-	for i, c := range curves {
-		svg.curve(x, y, c, colors[i%len(colors)], float64(plotLeft+i*(plotRight-plotLeft)/len(curves)))
+`, chartWidth, rowsTop+len(shown)*rowHeight+32)
+	svg.text(16, 30, `font-size="18" font-weight="600"`, fmt.Sprintf("Fenced appends from %d connections, synced on a majority of three servers", trials[0].Conns))
+	svg.text(16, float64(rowsTop+len(shown)*rowHeight+18), faint, "A bar is the median, a dot is one run, and the label is their range.")
+	for row, sys := range shown {
+		svg.text(16, float64(rowsTop+row*rowHeight+18), "", sys.title)
+	}
+	for i, panel := range panels {
+		left, most := float64(namesWidth+i*panelWidth), 1.0
+		svg.text(left, 70, `font-weight="600"`, panel.title)
+		svg.text(left, 88, faint, panel.better)
+		figures := map[string][]float64{}
+		for _, t := range trials {
+			if v := panel.figure(t); v > 0 {
+				figures[t.System], most = append(figures[t.System], v), max(most, v)
+			}
+		}
+		for row, sys := range shown {
+			svg.bar(left, float64(rowsTop+row*rowHeight), barWidth/most, figures[sys.name], sys.name == systems[0].name)
+		}
 	}
 	svg.WriteString("</svg>\n")
 	return svg.Bytes(), nil
 }
 
-func (c *canvas) grid(x, y axis) {
-	const faint, middle = `stroke="#e3e3e3"`, `text-anchor="middle"`
-	for power := x.low; power <= x.high; power++ {
-		rate := math.Pow(10, power)
-		c.line(x.at(rate), plotTop, x.at(rate), plotBottom, faint)
-		c.text(x.at(rate), plotBottom+20, middle, short(rate))
-	}
-	for power := y.low; power <= y.high; power++ {
-		wait := math.Pow(10, power)
-		c.line(plotLeft, y.at(wait), plotRight, y.at(wait), faint)
-		c.text(plotLeft-8, y.at(wait)+4, `text-anchor="end"`, fmt.Sprint(wait))
-	}
-	c.line(plotLeft, y.at(targetP99), plotRight, y.at(targetP99), `stroke="#999"`)
-	c.text((plotLeft+plotRight)/2, plotBottom+44, middle, "Offered load, events a second (dashed: closed-loop peak)")
-	c.text(-(plotTop+plotBottom)/2, 22, middle+` transform="rotate(-90)"`, "p99 from the due time, ms")
+const faint = `font-size="12" fill="#666"`
+
+type canvas struct{ bytes.Buffer }
+
+func (c *canvas) text(x, y float64, style, text string) {
+	fmt.Fprintf(c, `<text x="%.1f" y="%.1f" %s>%s</text>`+"\n", x, y, style, html.EscapeString(text))
 }
 
-func (c *canvas) curve(x, y axis, data curve, color string, legendAt float64) {
-	solid := fmt.Sprintf(`stroke="%s" stroke-width="2.5"`, color)
-	for i, rate := range data.rates {
-		px, py := x.at(rate), y.at(data.p99s[i])
-		if i > 0 {
-			c.line(x.at(data.rates[i-1]), y.at(data.p99s[i-1]), px, py, solid)
-		}
-		fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="4" fill="%s"/>`+"\n", px, py, color)
+func (c *canvas) bar(left, top, scale float64, figures []float64, ours bool) {
+	if len(figures) == 0 {
+		c.text(left, top+18, faint, "none")
+		return
 	}
-	label := data.system
-	if data.peak > 0 {
-		c.line(x.at(data.peak), plotTop, x.at(data.peak), plotBottom, fmt.Sprintf(`stroke="%s" stroke-dasharray="4 4"`, color))
-		label += ", peak " + short(data.peak) + "/s"
+	slices.Sort(figures)
+	least, median, most := figures[0], (figures[(len(figures)-1)/2]+figures[len(figures)/2])/2, figures[len(figures)-1]
+	color := "#b4b4b4"
+	if ours {
+		color = "#56b4e9"
 	}
-	c.line(legendAt, 76, legendAt+22, 76, solid)
-	c.text(legendAt+28, 81, `font-size="14"`, label)
+	fmt.Fprintf(c, `<rect x="%.1f" y="%.1f" width="%.1f" height="26" fill="%s"/>`+"\n", left, top, median*scale, color)
+	for i, v := range figures {
+		fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="2"/>`+"\n", left+v*scale, top+26*float64(i+1)/float64(len(figures)+1))
+	}
+	label := short(least)
+	if short(most) != label {
+		label += " to " + short(most)
+	}
+	c.text(left+most*scale+8, top+18, "", label)
+}
+
+// short writes a number to three digits, as in 1230 or 231k.
+func short(v float64) string {
+	if v, _ = strconv.ParseFloat(fmt.Sprintf("%.3g", v), 64); v >= 1e4 {
+		return fmt.Sprint(v/1e3, "k")
+	}
+	return fmt.Sprint(v)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,12 +22,11 @@ const (
 	tagSeqMask = 1<<tagSeqBits - 1
 )
 
-// driftproofCluster makes one append for each event. Every connection has a session, which is the
-// only worker of a pool of its shards. A cluster cannot have thousands of pools, so a large fleet acquires its shards by name.
+// driftproofCluster makes one append for each event. Every connection has a session, which acquires its shards by name.
 type driftproofCluster struct {
 	*site
-	addrs   []string
-	admin   driftproof.Admin
+	nodes   *local.Cluster
+	client  *driftproof.Client // for all but appends
 	workers []driftproofWorker
 }
 
@@ -37,7 +37,7 @@ type driftproofWorker struct {
 }
 
 func startDriftproof(ctx context.Context, s *site) (cluster, error) {
-	nodes, err := local.Open(local.Config{Dir: s.dir, Servers: servers, Program: filepath.Join(s.bin, "driftproof")})
+	nodes, err := local.Open(local.Config{Dir: s.dir, Servers: servers, Secure: true, Program: filepath.Join(s.Bin, "driftproof")})
 	if err != nil {
 		return nil, err
 	}
@@ -53,25 +53,19 @@ func startDriftproof(ctx context.Context, s *site) (cluster, error) {
 	for _, node := range nodes.Servers {
 		s.pids, s.logs = append(s.pids, node.PID()), append(s.logs, node.LogFile)
 	}
-	d := &driftproofCluster{site: s, addrs: nodes.Addrs(), workers: make([]driftproofWorker, s.conns)}
+	d := &driftproofCluster{site: s, nodes: nodes, workers: make([]driftproofWorker, s.conns)}
 	ctx, cancel := context.WithTimeout(ctx, patience*time.Duration(1+s.conns/5000))
 	defer cancel()
-	clients := make([]*driftproof.Client, s.conns)
-	for conn := range clients {
-		if clients[conn], err = d.dial(ctx, nil); err != nil {
-			return nil, err
-		}
+	client, err := d.dial(ctx, nil)
+	if err != nil {
+		return nil, err
 	}
-	d.admin = clients[0].Admin()
-	take := d.takePool
-	if s.conns > fewConns {
-		take = d.takeNames
-	}
-	return d, s.eachConn(func(conn int) error { return take(ctx, clients[conn], conn) })
+	d.client = client
+	return d, s.eachConn(func(conn int) error { return d.takeShards(ctx, conn) })
 }
 
 func (d *driftproofCluster) dial(ctx context.Context, dialer func(context.Context, string) (net.Conn, error)) (*driftproof.Client, error) {
-	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: d.addrs, Dialer: dialer, IgnoreEnv: true})
+	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: d.nodes.Addrs(), CAFile: d.nodes.CAFile, Key: d.nodes.Key, Dialer: dialer, IgnoreEnv: true})
 	if err == nil {
 		d.onClose(func() {
 			atOnce, cancel := context.WithCancel(context.Background())
@@ -89,48 +83,30 @@ func (d *driftproofCluster) hooks(conn int) driftproof.Hooks {
 	}
 }
 
-func (d *driftproofCluster) takeNames(ctx context.Context, client *driftproof.Client, conn int) error {
+func (d *driftproofCluster) takeShards(ctx context.Context, conn int) error {
+	client, err := d.dial(ctx, nil)
+	if err != nil {
+		return err
+	}
 	session, err := client.NewSession(ctx, driftproof.SessionConfig{Hooks: d.hooks(conn)})
 	if err != nil {
 		return err
 	}
 	names := make([]string, d.owned(conn))
 	for index := range names {
-		names[index] = fmt.Sprint("scan-", d.shardAt(conn, index))
+		names[index] = shardName(d.shardAt(conn, index))
 	}
-	d.workers[conn].leases, err = session.AcquireAll(ctx, names...)
-	return err
+	for chunk := range slices.Chunk(names, setupBatch) {
+		leases, err := session.AcquireAll(ctx, chunk...)
+		if err != nil {
+			return err
+		}
+		d.workers[conn].leases = append(d.workers[conn].leases, leases...)
+	}
+	return nil
 }
 
-func (d *driftproofCluster) takePool(ctx context.Context, client *driftproof.Client, conn int) error {
-	pool := driftproof.Pool{Name: fmt.Sprint("scans-", conn), Shards: d.owned(conn)}
-	if err := client.Admin().PutPool(ctx, pool); err != nil {
-		return err
-	}
-	leases := make([]*driftproof.Lease, pool.Shards)
-	d.workers[conn].leases = leases
-	missing, complete := pool.Shards, make(chan struct{})
-	hooks := d.hooks(conn)
-	hooks.Granted = func(l *driftproof.Lease) {
-		leases[l.Index()] = l
-		if missing--; missing == 0 {
-			close(complete)
-		}
-	}
-	session, err := client.NewSession(ctx, driftproof.SessionConfig{Hooks: hooks})
-	if err != nil {
-		return err
-	}
-	if err := session.Join(ctx, pool.Name); err != nil {
-		return err
-	}
-	select {
-	case <-complete:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("waiting for the shards of %s: %w", pool.Name, context.Cause(ctx))
-	}
-}
+func shardName(shard uint32) string { return fmt.Sprint("scan-", shard) }
 
 func (d *driftproofCluster) offer(conn int, events []event) int {
 	w := &d.workers[conn]
@@ -159,6 +135,27 @@ func (d *driftproofCluster) appended(conn int, r driftproof.Result) {
 	}
 }
 
+func (d *driftproofCluster) killLeader(ctx context.Context) error {
+	status, err := d.status(ctx)
+	for _, node := range d.nodes.Servers {
+		if node.ID == status.Leader {
+			node.Kill()
+			return nil
+		}
+	}
+	return errors.Join(errors.New("there is no leader to kill"), err)
+}
+
+func (d *driftproofCluster) read(ctx context.Context, shard uint32) (events [][]byte, err error) {
+	for e, err := range d.client.Read(ctx, shardName(shard), driftproof.ReadOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, slices.Clone(e.Data))
+	}
+	return events, nil
+}
+
 // appendStale keeps a client from hearing that its lease is revoked until it has sent an append,
 // since it would otherwise refuse by itself and leave the servers untested.
 func (d *driftproofCluster) appendStale(ctx context.Context) error {
@@ -178,7 +175,7 @@ func (d *driftproofCluster) appendStale(ctx context.Context) error {
 		return err
 	}
 	deaf.Lock()
-	if err = d.admin.Revoke(ctx, lease.Shard(), lease.Token()); err == nil {
+	if err = d.client.Admin().Revoke(ctx, lease.Shard(), lease.Token()); err == nil {
 		err = lease.TrySend(0, nil, d.appendPayload(nil, event{}))
 	}
 	deaf.Unlock()
@@ -205,6 +202,17 @@ func (c gatedConn) Read(p []byte) (int, error) {
 }
 
 func (d *driftproofCluster) stored(ctx context.Context) (int64, error) {
-	status, err := d.admin.Status(ctx)
+	status, err := d.status(ctx)
 	return int64(status.Events), err
+}
+
+// status waits for one that comes from a leader.
+func (d *driftproofCluster) status(ctx context.Context) (status driftproof.Status, err error) {
+	err = retry(ctx, requestTimeout, func(ctx context.Context) (err error) {
+		if status, err = d.client.Admin().Status(ctx); err == nil && (status.Leader == 0 || status.Totals != driftproof.TotalsCurrent) {
+			return errors.New("there is no leader")
+		}
+		return err
+	})
+	return status, err
 }

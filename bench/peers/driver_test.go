@@ -16,6 +16,7 @@ type fakeCluster struct {
 	opensAt     time.Duration
 	loses       int64
 	takesStale  bool
+	garbles     bool
 	mu          sync.Mutex
 	last        map[uint32]uint32
 	misnumbered int
@@ -40,6 +41,18 @@ func (f *fakeCluster) offer(conn int, events []event) int {
 	return len(events)
 }
 
+func (f *fakeCluster) killLeader(context.Context) error { return nil }
+
+func (f *fakeCluster) read(_ context.Context, shard uint32) (events [][]byte, _ error) {
+	for seq := range f.last[shard] {
+		if !f.garbles {
+			seq++
+		}
+		events = append(events, f.appendPayload(nil, event{shard: shard, seq: seq}))
+	}
+	return events, nil
+}
+
 func (f *fakeCluster) appendStale(context.Context) error {
 	if f.takesStale {
 		return nil
@@ -55,23 +68,22 @@ func (f *fakeCluster) stored(context.Context) (int64, error) {
 	return sum, nil
 }
 
-func mustMeasure(t *testing.T, f *fakeCluster, duration time.Duration, l load) (acked int64) {
+func mustMeasure(t *testing.T, f *fakeCluster, rate int) *driver {
 	t.Helper()
-	d := newDriver(f.site, f, 0, duration)
-	_, err := d.measure(t.Context(), l)
-	if err != nil {
+	d := newDriver(f.site, f, 0)
+	if _, err := d.measure(t.Context(), load{rate: rate, duration: 125 * time.Millisecond, fault: noFault}); err != nil {
 		t.Fatal(err)
 	}
 	if f.misnumbered > 0 {
 		t.Fatalf("%d events came out of order", f.misnumbered)
 	}
-	return d.acked()
+	return d
 }
 
 func TestEveryConnectionCountGetsTheSameEvents(t *testing.T) {
 	few, many := newFake(2), newFake(500)
 	for _, f := range []*fakeCluster{few, many} {
-		if acked := mustMeasure(t, f, 125*time.Millisecond, load{rate: 400_000}); acked != 50_000 {
+		if acked := mustMeasure(t, f, 400_000).acked(); acked != 50_000 {
 			t.Fatalf("%d events were acknowledged, want 50000", acked)
 		}
 	}
@@ -86,7 +98,7 @@ func TestEveryConnectionCountGetsTheSameEvents(t *testing.T) {
 func TestWaitsCountFromTheDueTime(t *testing.T) {
 	f := newFake(4)
 	stalled := &stallingCluster{fakeCluster: f, stall: 200 * time.Millisecond}
-	p, err := newDriver(f.site, stalled, 0, stalled.stall).measure(t.Context(), load{rate: 1000})
+	p, err := newDriver(f.site, stalled, 0).measure(t.Context(), load{rate: 1000, duration: stalled.stall, fault: noFault})
 	if err != nil || p.P50 < 95 {
 		t.Fatalf("p50 is %v ms and the error %v, want at least 95 ms", p.P50, err)
 	}
@@ -106,29 +118,32 @@ func (s *stallingCluster) offer(conn int, events []event) int {
 
 func TestOverloadEndsARunAndLeavesNothingUnsent(t *testing.T) {
 	f := newFake(4)
-	d := newDriver(f.site, &stallingCluster{fakeCluster: f, stall: 2 * maxBehind}, 0, time.Minute)
-	p, err := d.measure(t.Context(), load{rate: 1000})
-	if err != nil || !p.Overloaded {
+	d := newDriver(f.site, &stallingCluster{fakeCluster: f, stall: 2 * maxBehind}, 0)
+	p, err := d.measure(t.Context(), load{rate: 1000, duration: time.Minute})
+	if err != nil || !p.GivenUp {
 		t.Fatalf("got %v and %v, want an overload", p, err)
 	}
-	d.duration = 50 * time.Millisecond
-	if _, err := d.measure(t.Context(), load{window: 100}); err != nil || f.misnumbered > 0 {
+	if _, err := d.measure(t.Context(), load{rate: 1000, duration: 50 * time.Millisecond}); err != nil || f.misnumbered > 0 {
 		t.Fatalf("the next run had %d events out of order, and the error %v", f.misnumbered, err)
 	}
 }
 
 func TestCheckFindsWrongAnswers(t *testing.T) {
 	f := newFake(4)
-	acked := mustMeasure(t, f, 50*time.Millisecond, load{window: 100})
-	if err := check(t.Context(), f, acked); err != nil {
+	d := mustMeasure(t, f, 8000)
+	if err := d.check(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	f.loses = 1
-	if err := check(t.Context(), f, acked); err == nil || !strings.Contains(err.Error(), "are stored") {
+	if err := d.check(t.Context()); err == nil || !strings.Contains(err.Error(), "are stored") {
 		t.Errorf("a lost event gave %v", err)
 	}
-	f.loses, f.takesStale = 0, true
-	if err := check(t.Context(), f, acked); err == nil || !strings.Contains(err.Error(), "was accepted") {
+	f.loses, f.garbles = 0, true
+	if err := d.check(t.Context()); err == nil || !strings.Contains(err.Error(), "not the one") {
+		t.Errorf("a wrong payload gave %v", err)
+	}
+	f.takesStale = true
+	if err := d.check(t.Context()); err == nil || !strings.Contains(err.Error(), "was accepted") {
 		t.Errorf("an accepted stale token gave %v", err)
 	}
 }
@@ -176,22 +191,12 @@ func TestWorkload(t *testing.T) {
 }
 
 func TestDriftproofTrial(t *testing.T) {
-	p := &plan{Rates: []int{1000}, Seconds: 0.25, Shards: 1000, Bin: t.TempDir(), Data: t.TempDir()}
+	p := &plan{Conns: 20, Shards: 1000, LightRate: 1000, Probe: 250 * time.Millisecond, KillFor: time.Second, Bin: t.TempDir(), Data: t.TempDir()}
 	if out, err := exec.Command("go", "build", "-C", "../..", "-o", p.Bin, "./cmd/driftproof").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	sys := system{name: "driftproof", conns: []int{3}, window: 100, start: startDriftproof}
-	result := p.trials(sys)[0]
-	if err := result.run(t.Context(), sys, p); err != nil {
-		t.Fatal(err)
-	}
-	if result.Events <= 250 {
-		t.Errorf("only %d events were stored", result.Events)
-	}
-
-	p.PerWorker = 12.5
-	result = p.trials(sys)[0]
-	if err := result.run(t.Context(), sys, p); err != nil || result.Conns != 80 || result.Events != 250 {
-		t.Errorf("a connection for each worker gave %+v, %v", result, err)
+	var result trial
+	if err := result.run(t.Context(), systems[0], p); err != nil || result.Events != 1250 {
+		t.Errorf("got %+v and %v, want 1250 events", result, err)
 	}
 }

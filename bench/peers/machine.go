@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -47,22 +48,30 @@ func describeMachine(dir string) (machine, error) {
 	return m, nil
 }
 
-type usage struct {
-	cpuSeconds    float64
-	residentBytes int
-}
-
-// usageOf sums over those of the processes that are running.
-func usageOf(pids ...int) (sum usage) {
-	for _, pid := range pids {
-		if proc, err := procfs.NewProc(pid); err == nil {
-			if stat, err := proc.Stat(); err == nil {
-				sum.cpuSeconds += stat.CPUTime()
-				sum.residentBytes += stat.ResidentMemory()
-			}
+// family returns what is known of those of the processes that are running, and of their children.
+func family(pids []int) (members []procfs.ProcStat) {
+	all, _ := procfs.AllProcs()
+	for _, proc := range all {
+		if stat, err := proc.Stat(); err == nil && (slices.Contains(pids, stat.PID) || slices.Contains(pids, stat.PPID)) {
+			members = append(members, stat)
 		}
 	}
+	return members
+}
+
+// cpuSeconds includes the processes' children, since PostgreSQL does its work in those.
+func cpuSeconds(pids []int) (sum float64) {
+	const ticksPerSecond = 100
+	for _, stat := range family(pids) {
+		sum += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+	}
 	return sum
+}
+
+func ownCPUSeconds() float64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
 // stolenSeconds returns how long the machine's cores have waited for the hypervisor, or 0 if it cannot tell.

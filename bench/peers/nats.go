@@ -3,10 +3,12 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -16,12 +18,10 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 )
 
-// natsStreams is how many Raft groups share the shards. The first has only the hot shard.
-const natsStreams = 12
-
 const natsConfig = `server_name: "%d"
 listen: %q
 max_pending: 256MB
+tls { %s }
 jetstream {
   store_dir: %q
   sync_interval: always
@@ -30,7 +30,7 @@ jetstream {
   max_buffered_size: 1GB
   limits { batch { max_inflight_per_stream: 1000, max_inflight_total: 10000, max_msgs: %d } }
 }
-cluster { name: peers, listen: %q, routes: ["nats://%s"] }
+cluster { name: peers, listen: %q, routes: ["nats://%s"], tls { %s } }
 `
 
 // natsCluster writes a batch as one atomic publish. A shard is a subject, and its token is the
@@ -38,6 +38,7 @@ cluster { name: peers, listen: %q, routes: ["nats://%s"] }
 type natsCluster struct {
 	*site
 	batchers
+	tls     *tls.Config
 	streams []jetstream.Stream
 	writers []natsWriter
 	extra   int64 // messages that are not offered events
@@ -55,50 +56,61 @@ type natsWriter struct {
 }
 
 func startNATS(ctx context.Context, s *site) (cluster, error) {
-	if s.conns < natsStreams {
-		return nil, fmt.Errorf("each of the %d streams needs a connection", natsStreams)
+	if s.conns < s.NATSStreams {
+		return nil, fmt.Errorf("each of the %d streams needs a connection", s.NATSStreams)
 	}
 	addrs, peers, err := s.addresses()
 	if err != nil {
 		return nil, err
 	}
+	files, trust, err := s.certify()
+	if err != nil {
+		return nil, err
+	}
+	certs := fmt.Sprintf("cert_file: %q, key_file: %q, ca_file: %q, timeout: 10", files.Cert, files.Key, files.CA)
 	for i := range servers {
 		dir := filepath.Join(s.dir, strconv.Itoa(i))
-		config := fmt.Appendf(nil, natsConfig, i, addrs[i], dir, maxBatch, peers[i], strings.Join(peers, `", "nats://`))
+		config := fmt.Appendf(nil, natsConfig, i, addrs[i], certs, dir, maxBatch, peers[i], strings.Join(peers, `", "nats://`), certs)
 		if err := os.WriteFile(dir+".conf", config, 0o600); err != nil {
 			return nil, err
 		}
-		if err := s.spawn("nats-server", "-c", dir+".conf"); err != nil {
+		if err := s.spawn(exec.Command(filepath.Join(s.Bin, "nats-server"), "-c", dir+".conf")); err != nil {
 			return nil, err
 		}
 	}
-	n := &natsCluster{site: s, writers: make([]natsWriter, s.conns), extra: int64(s.shards)}
+	n := &natsCluster{site: s, tls: trust, writers: make([]natsWriter, s.conns), extra: int64(s.shards)}
 	if err := n.createStreams(ctx, addrs[0]); err != nil {
 		return nil, err
 	}
-	leaders := make([]int, natsStreams)
+	leaders := make([]int, s.NATSStreams)
 	for stream := range leaders {
 		if _, leaders[stream], err = n.describe(ctx, stream); err != nil {
 			return nil, err
 		}
 	}
-	for conn := range n.writers {
-		w := natsWriter{tokens: make([]uint64, s.owned(conn)), fenced: map[uint32]bool{}, message: nats.Msg{Header: nats.Header{}}}
-		if conn > 0 {
-			w.stream = 1 + (conn-1)%(natsStreams-1)
-		}
-		if w.conn, err = n.dial(ctx, addrs[leaders[w.stream]]); err != nil {
-			return nil, err
-		}
-		n.writers[conn] = w
-	}
 	n.batchers = startBatchers(ctx, s, n.write)
-	return n, s.eachConn(func(conn int) error { return n.takeShards(ctx, conn) })
+	return n, s.eachConn(func(conn int) (err error) {
+		w := &n.writers[conn]
+		*w = natsWriter{stream: n.streamOf(conn), tokens: make([]uint64, s.owned(conn)), fenced: map[uint32]bool{}, message: nats.Msg{Header: nats.Header{}}}
+		if w.conn, err = n.dial(ctx, addrs[leaders[w.stream]]); err != nil {
+			return err
+		}
+		return n.takeShards(ctx, conn)
+	})
+}
+
+// streamOf gives the hot shard's connection the first stream to itself.
+func (n *natsCluster) streamOf(conn int) int {
+	if conn == 0 {
+		return 0
+	}
+	return 1 + (conn-1)%(len(n.streams)-1)
 }
 
 func (n *natsCluster) dial(ctx context.Context, addr string) (conn *nats.Conn, err error) {
 	err = retry(ctx, time.Second, func(context.Context) error {
-		conn, err = nats.Connect(addr)
+		conn, err = nats.Connect(addr, nats.Secure(n.tls), nats.ReconnectWait(failoverTimeout), nats.ReconnectJitter(0, 0),
+			nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {})) // a write hears of its own failure
 		return err
 	})
 	if err == nil {
@@ -116,7 +128,7 @@ func (n *natsCluster) createStreams(ctx context.Context, addr string) error {
 	if err != nil {
 		return err
 	}
-	n.streams = make([]jetstream.Stream, natsStreams)
+	n.streams = make([]jetstream.Stream, n.NATSStreams)
 	for i := range n.streams {
 		name := fmt.Sprint("s", i)
 		err := retry(ctx, time.Second, func(ctx context.Context) (err error) {
@@ -134,7 +146,7 @@ func (n *natsCluster) createStreams(ctx context.Context, addr string) error {
 
 // describe returns how many messages a stream holds, and which server leads it.
 func (n *natsCluster) describe(ctx context.Context, stream int) (messages int64, leader int, err error) {
-	err = retry(ctx, requestTimeout, func(ctx context.Context) error {
+	err = retry(ctx, time.Second, func(ctx context.Context) error {
 		info, err := n.streams[stream].Info(ctx)
 		if err != nil {
 			return err
@@ -171,7 +183,7 @@ func (n *natsCluster) write(ctx context.Context, conn int, events []event) error
 	w := &n.writers[conn]
 	var last uint64
 	tried := false
-	err := retry(ctx, requestTimeout, func(ctx context.Context) (err error) {
+	err := retry(ctx, n.timeout(), func(ctx context.Context) (err error) {
 		if last, err = n.publish(ctx, conn, events); tried && errors.Is(err, errFenced) {
 			last, err = n.findEarlierTry(ctx, w, events[len(events)-1])
 		}
@@ -183,7 +195,11 @@ func (n *natsCluster) write(ctx context.Context, conn int, events []event) error
 	}
 	for i, e := range events { // an atomic batch is stored contiguously
 		_, index := n.place(e.shard)
-		w.tokens[index] = last - uint64(len(events)-1-i)
+		seq := last - uint64(len(events)-1-i)
+		if seq <= w.tokens[index] || seq > last {
+			return fmt.Errorf("an event of shard %d was given the number %d after %d", e.shard, seq, w.tokens[index])
+		}
+		w.tokens[index] = seq
 	}
 	return nil
 }
@@ -234,16 +250,38 @@ func (n *natsCluster) publish(ctx context.Context, conn int, events []event) (ui
 	return 0, ack.Error
 }
 
-// findEarlierTry tells a batch that is refused because it was stored already from one that is fenced.
+// findEarlierTry returns the number of a batch that is refused because it was stored already.
 func (n *natsCluster) findEarlierTry(ctx context.Context, w *natsWriter, last event) (uint64, error) {
 	stored, err := n.streams[w.stream].GetLastMsgForSubject(ctx, w.subject(last.shard))
 	if err != nil {
 		return 0, err
 	}
 	if !bytes.Equal(stored.Data, n.appendPayload(nil, last)) {
-		return 0, errFenced
+		return 0, errors.New("a batch that was sent again is refused, and is not stored so far")
 	}
 	return stored.Sequence, nil
+}
+
+func (n *natsCluster) killLeader(ctx context.Context) error {
+	_, leader, err := n.describe(ctx, 0)
+	if err == nil {
+		n.processes[leader].Kill()
+	}
+	return err
+}
+
+func (n *natsCluster) read(ctx context.Context, shard uint32) (events [][]byte, err error) {
+	conn, _ := n.place(shard)
+	w := &n.writers[conn]
+	for next := uint64(1); ; {
+		m, err := n.streams[w.stream].GetMsg(ctx, next, jetstream.WithGetMsgSubject(w.subject(shard)))
+		if errors.Is(err, jetstream.ErrMsgNotFound) && len(events) > 0 {
+			return events[1:], nil // the first took the shard
+		} else if err != nil {
+			return nil, err
+		}
+		events, next = append(events, m.Data), m.Sequence+1
+	}
 }
 
 func (n *natsCluster) appendStale(ctx context.Context) error {

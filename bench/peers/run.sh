@@ -1,22 +1,24 @@
 #!/usr/bin/env bash
-# Builds Driftproof, its peers and the driver, and compares them. It needs Linux and Go.
+# Builds Driftproof, its peers and the driver, and compares them. It needs Linux, Go, micromamba and PgBouncer.
 #
-#   run.sh [FLAGS]        every system with each of its connection counts (--help lists the flags)
-#   run.sh quick [FLAGS]  every system with one connection count, in shorter runs
-#   run.sh fleet [FLAGS]  a connection for each worker, at 12.5 events a second
+#   run.sh [FLAGS]        print a line of JSON for each system (--help lists the flags)
 #   run.sh build          only install and build
-#   run.sh chart FILE     draw results.json or a printed table again, as SVG on standard output
+#   run.sh chart FILE     draw such lines as SVG, on standard output
 set -euo pipefail
 
 nats_version=v2.15.3
 etcd_version=v3.7.4
+postgres_version=18.6
 
 here=$(cd "$(dirname "$0")" && pwd)
-cache=${PEERS_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-peers}
+# In the place of root, PostgreSQL runs as nobody, who cannot enter root's home.
+[ "$(id -u)" = 0 ] && caches=/var/cache || caches=${XDG_CACHE_HOME:-$HOME/.cache}
+cache=${PEERS_CACHE:-$caches/driftproof-peers}
 peers=$cache/nats-$nats_version-etcd-$etcd_version
 export PEERS_BIN=$here/bin
+export PEERS_POSTGRES_BIN=${PEERS_POSTGRES_BIN:-$cache/postgresql-$postgres_version/bin}
 export PEERS_DATA=${PEERS_DATA:-$cache/data}
-export PEERS_OUT=${PEERS_OUT:-$here/results}
+export PATH=$PATH:/usr/sbin # where Debian puts PgBouncer
 
 install_peers() {
   mkdir -p "$peers"
@@ -29,6 +31,8 @@ install_peers() {
     go build -mod=mod -o etcd go.etcd.io/etcd/server/v3
   )
   ln -sf "$peers/nats-server" "$peers/etcd" "$PEERS_BIN"
+  [ -x "$PEERS_POSTGRES_BIN/postgres" ] ||
+    micromamba create -y -q --always-copy -p "$(dirname "$PEERS_POSTGRES_BIN")" -c conda-forge "postgresql=$postgres_version" >&2
 }
 
 mkdir -p "$PEERS_BIN" "$PEERS_DATA"
@@ -37,13 +41,4 @@ if [ "${1:-}" != chart ]; then
   install_peers
   go build -C "$here/../.." -o "$PEERS_BIN/driftproof" ./cmd/driftproof
 fi
-
-case ${1:-} in
-build) ;;
-quick) exec "$PEERS_BIN/peers" --quick --seconds "${PEERS_SECONDS:-2}" "${@:2}" ;;
-fleet)
-  export PEERS_RATES=${PEERS_RATES:-1250,2500,5000,7500,10000,25000,50000,75000}
-  exec "$PEERS_BIN/peers" --per-worker 12.5 "${@:2}"
-  ;;
-*) exec "$PEERS_BIN/peers" "$@" ;;
-esac
+[ "${1:-}" = build ] || exec "$PEERS_BIN/peers" "$@"

@@ -1,101 +1,66 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"time"
+	"syscall"
 )
 
-// results is what results.json holds.
-type results struct {
-	Machine machine `json:"machine"`
-	Shards  int     `json:"shards"`
-	Seconds float64 `json:"seconds"`
-	Seed    uint64  `json:"seed"`
-	// PerWorker is set if each trial had one rate, and a connection for each worker with so many events a second.
-	PerWorker float64 `json:"per_worker,omitempty"`
-	Trials    []trial `json:"trials"`
-}
-
-// A trial is one system with one connection count, on a fresh cluster.
+// A trial is one system on a fresh cluster. It is printed as a line of JSON.
 type trial struct {
-	System string  `json:"system"`
-	Conns  int     `json:"connections"`
-	Ladder []point `json:"ladder"`
-	Peak   point   `json:"peak"`
+	System  string  `json:"system"`
+	Conns   int     `json:"connections"`
+	Seed    uint64  `json:"seed"`
+	Machine machine `json:"machine"`
+	// Light is a short run at the rate that all systems are given, and Kill the same with the leader killed.
+	Light point `json:"light"`
+	Kill  point `json:"kill"`
+	// Best is the full run at the highest rate that met the target. It is empty if none did.
+	Best point `json:"best,omitzero"`
+	// Repeated counts the runs that missed the target while the host took the cores, and so were made again.
+	Repeated int `json:"repeated,omitempty"`
 	// Events were acknowledged, and are stored.
 	Events int64 `json:"events"`
-	// Failure says why the trial's figures do not count.
-	Failure string `json:"failure,omitempty"`
-
-	rates  []int
-	shards int
 }
 
-// shardsPerWorker is Harborline's.
-const shardsPerWorker = 50
-
-// trials returns those that the plan has for a system, in order.
-func (p *plan) trials(sys system) (trials []trial) {
-	if p.PerWorker == 0 {
-		for _, conns := range sys.conns {
-			trials = append(trials, trial{System: sys.name, Conns: conns, rates: p.Rates, shards: p.Shards})
-		}
-		return trials
-	}
-	for _, rate := range p.Rates {
-		workers := int(float64(rate) / p.PerWorker)
-		trials = append(trials, trial{System: sys.name, Conns: workers, rates: []int{rate}, shards: workers * shardsPerWorker})
-	}
-	return trials
-}
-
-// isPastKnee reports whether more workers could not be served well either.
-func (t *trial) isPastKnee() bool {
-	return t.Failure != "" || t.Ladder[0].Overloaded || t.Ladder[0].P50 > 2*targetP99
-}
-
-// A point is the outcome of one run. Rates are in events a second, and times in milliseconds.
+// A point is the outcome of one run. Its waits are in milliseconds.
 type point struct {
-	Offered    int     `json:"offered,omitempty"`
-	Window     int     `json:"window,omitempty"`
-	Overloaded bool    `json:"overloaded,omitempty"`
-	Achieved   int     `json:"achieved"`
-	P50        float64 `json:"p50_ms"`
-	P99        float64 `json:"p99_ms"`
-	P999       float64 `json:"p999_ms"`
+	Rate    int     `json:"rate"`
+	Seconds float64 `json:"s"`
+	// GivenUp is set if the run was ended once it could no longer meet the target.
+	GivenUp bool    `json:"given_up,omitempty"`
+	P50     float64 `json:"p50"`
+	P99     float64 `json:"p99"`
+	Longest float64 `json:"longest"`
 	// SendLagP99 is the part of the wait that passed before the connection took the event.
-	SendLagP99  float64 `json:"send_lag_p99_ms"`
-	ServerCores float64 `json:"server_cores"`
+	SendLagP99 float64 `json:"send_lag_p99"`
+	// ServerCPU is what an event cost all the servers together, in microseconds.
+	ServerCPU   float64 `json:"server_us,omitempty"`
 	DriverCores float64 `json:"driver_cores"`
-	ServerGiB   float64 `json:"server_gib"`
 	StolenCores float64 `json:"stolen_cores"`
 }
 
+func (p point) isGood() bool { return !p.GivenUp && p.P99 <= millis(targetP99) }
+
 func (p point) String() string {
-	if p.Overloaded {
-		return "fell " + maxBehind.String() + " behind"
-	}
-	return fmt.Sprintf("%d/s, p50 %.4g ms, p99 %.4g ms (send lag %.3g), servers %.1f cores and %.1f GiB, driver %.1f cores, %.2f stolen",
-		p.Achieved, p.P50, p.P99, p.SendLagP99, p.ServerCores, p.ServerGiB, p.DriverCores, p.StolenCores)
+	return fmt.Sprintf("%d/s for %.0f s: p50 %.3g, p99 %.4g ms, %.0f µs, %.1f cores stolen", p.Rate, p.Seconds, p.P50, p.P99, p.ServerCPU, p.StolenCores)
 }
 
-// run climbs the ladder until the system falls behind, and only then finds its peak, so that the
-// work that a peak leaves behind slows no other run.
 func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 	dir, err := os.MkdirTemp(p.Data, "peers-"+sys.name)
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	s := &site{workload: newWorkload(p.Seed, t.shards, t.Conns), bin: p.Bin, dir: dir, fail: fail}
+	s := &site{workload: newWorkload(p.Seed, p.Shards, p.Conns), plan: p, dir: dir}
 	defer s.close()
-	logger := log.New(os.Stderr, fmt.Sprintf("%s@%d ", sys.name, t.Conns), 0)
+	ctx, s.fail = context.WithCancelCause(ctx)
+	defer s.fail(nil)
+	logger := log.New(os.Stderr, sys.name+" ", 0)
 	defer func() {
 		if err != nil {
 			showLogs(logger, s.logs)
@@ -107,31 +72,47 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 	if err != nil {
 		return fmt.Errorf("starting: %w", err)
 	}
-	logger.Printf("owns %d shards after %.1f s", t.shards, (now() - began).Seconds())
-	d := newDriver(s, c, p.Warmup, time.Duration(p.Seconds*float64(time.Second)))
-	for _, rate := range t.rates {
-		result, err := d.measure(ctx, load{rate: rate})
+	syscall.Sync() // the runs should not wait for the writes of the start
+	logger.Printf("owns %d shards after %.1f s", p.Shards, (now() - began).Seconds())
+	d := newDriver(s, c, p.Warmup)
+	measure := func(l load) (point, error) {
+		result, err := d.measure(ctx, l)
 		if err != nil {
-			return fmt.Errorf("at %d events/s: %w", rate, err)
+			return result, fmt.Errorf("at %d events/s: %w", l.rate, err)
 		}
-		logger.Printf("at %d/s: %v", rate, result)
-		if t.Ladder = append(t.Ladder, result); result.Overloaded {
-			break
+		logger.Print(result)
+		return result, nil
+	}
+	if t.Light, err = measure(load{rate: p.LightRate, duration: p.Probe, fault: noFault}); err != nil {
+		return err
+	}
+	if p.For > 0 {
+		if t.Best, err = search(sys.from, p.Probe, p.For, repeatStolen(measure, &t.Repeated)); err != nil {
+			return err
 		}
 	}
-	if p.PerWorker == 0 {
-		if t.Peak, err = d.measure(ctx, load{window: sys.window}); err != nil {
-			return fmt.Errorf("at its peak: %w", err)
+	if s.beforeKill != nil {
+		s.beforeKill()
+		if _, err := measure(load{rate: p.LightRate, duration: p.Probe, fault: noFault}); err != nil {
+			return err
 		}
-		logger.Printf("peak: %v", t.Peak)
 	}
+	s.hurried.Store(true)
+	if t.Kill, err = measure(load{rate: p.LightRate, duration: p.KillFor, fault: c.killLeader}); err != nil {
+		return err
+	}
+	s.hurried.Store(false)
+	t.Kill.ServerCPU = 0 // the dead server's time can no longer be read
 	t.Events = d.acked()
-	return check(ctx, c, t.Events)
+	return d.check(ctx)
 }
+
+// noFault has a run go on to its end, however late the system is.
+func noFault(context.Context) error { return nil }
 
 // showLogs prints how each server's log ends, since it is about to be removed with the data.
 func showLogs(logger *log.Logger, paths []string) {
-	const tailBytes = 2000
+	const tailBytes = 400
 	for i, path := range paths {
 		if text, err := os.ReadFile(path); err == nil && len(text) > 0 {
 			logger.Printf("the log of server %d ends:\n%s", i+1, text[max(0, len(text)-tailBytes):])
@@ -139,8 +120,9 @@ func showLogs(logger *log.Logger, paths []string) {
 	}
 }
 
-// check counts last, so that it also finds a stale event that was refused but stored.
-func check(ctx context.Context, c cluster, acked int64) error {
+// check counts after the stale append, so that it also finds a stale event that was refused but stored.
+func (d *driver) check(ctx context.Context) error {
+	c, acked := d.cluster, d.acked()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := c.appendStale(ctx); err == nil {
@@ -154,6 +136,30 @@ func check(ctx context.Context, c cluster, acked int64) error {
 	}
 	if stored != acked {
 		return fmt.Errorf("%d events were acknowledged, but %d are stored", acked, stored)
+	}
+	for shard := 1 + d.shards/sampledShards/2; shard < d.shards; shard += max(1, d.shards/sampledShards) {
+		if err := d.readBack(ctx, uint32(shard)); err != nil {
+			return fmt.Errorf("reading shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// sampledShards is about how many shards are read back.
+const sampledShards = 200
+
+func (d *driver) readBack(ctx context.Context, shard uint32) error {
+	events, err := d.cluster.read(ctx, shard)
+	if err != nil {
+		return err
+	}
+	if conn, index := d.place(shard); len(events) != int(d.seqs[conn][index]) {
+		return fmt.Errorf("it has %d events, of %d that were acknowledged", len(events), d.seqs[conn][index])
+	}
+	for i, got := range events {
+		if !bytes.Equal(got, d.appendPayload(nil, event{shard: shard, seq: uint32(i + 1)})) {
+			return fmt.Errorf("event %d is not the one that was sent", i+1)
+		}
 	}
 	return nil
 }
