@@ -26,6 +26,9 @@ public final class Breaker {
   private volatile boolean told;
   private volatile byte[] headroom;
 
+  /** Only the watchdog uses this. */
+  private boolean windingDown;
+
   /** Takes the thread that runs {@link #windDown} after a trip. */
   void watchedBy(Thread thread) {
     watchdog = thread;
@@ -84,13 +87,29 @@ public final class Breaker {
     return told;
   }
 
-  /** Tries each of the steps once, and then ends the waits that they have left. */
+  /**
+   * Tries each of the steps once, and then ends the waits that they have left. That may run the
+   * program's code, so the watchdog, which other clients share, does it only if no thread can
+   * start.
+   */
   void windDown(Runnable... steps) {
+    if (windingDown) {
+      return;
+    }
+    windingDown = true;
     // The steps tell the outcome of each append, unless they run out of memory too.
     for (int tries = 0; tries < HEADROOM_TRIES && !hasHeadroom(); tries++) {
       LockSupport.parkNanos(RETRY_NANOS);
     }
     headroom = null;
+    try {
+      Loop.daemons("driftproof-failed").newThread(() -> tell(steps)).start();
+    } catch (Error noThread) {
+      tell(steps);
+    }
+  }
+
+  private void tell(Runnable[] steps) {
     for (Runnable step : steps) {
       run(step);
     }

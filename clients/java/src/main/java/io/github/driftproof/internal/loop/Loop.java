@@ -72,7 +72,7 @@ public final class Loop {
     if (crew != null && !closed) {
       breaker.run(check);
     }
-    if (breaker.isTripped() && !breaker.isWoundDown()) {
+    if (breaker.isTripped()) {
       breaker.windDown(windingDown);
     }
   }

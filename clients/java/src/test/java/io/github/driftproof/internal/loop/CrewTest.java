@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.loop;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.local.LocalChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,5 +49,32 @@ class CrewTest {
     assertEquals(7, ask(kept));
     kept.close();
     kept.thread().terminationFuture().sync();
+  }
+
+  @Test
+  void aFailedClientWhoseCallbacksBlockKeepsNoOtherFromFailing() throws Exception {
+    List<Loop> loops = Stream.generate(Loop::new).limit(3 * Crew.MOST).toList();
+    Loop last = loops.get(loops.size() - 1);
+    Loop mate = loops.stream().filter(loop -> loop.thread() == last.thread()).findFirst().get();
+    assertNotSame(last, mate);
+    var blocked = new CompletableFuture<Void>();
+    var gate = new Semaphore(0);
+    try {
+      mate.forProgram(new CompletableFuture<>())
+          .whenComplete(
+              (result, failure) -> {
+                blocked.complete(null);
+                gate.acquireUninterruptibly();
+              });
+      mate.breaker().trip(new OutOfMemoryError("as the test has asked"));
+      blocked.get();
+
+      CompletableFuture<Void> call = last.submit(Loop.DIRECT, (scope, done) -> {});
+      last.breaker().trip(new OutOfMemoryError("as the test has asked"));
+      assertThrows(DriftproofException.class, () -> Waits.result(call));
+    } finally {
+      gate.release();
+      loops.forEach(Loop::close);
+    }
   }
 }
