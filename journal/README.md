@@ -255,7 +255,7 @@ The last column marks each entry whose design has been replaced since.
 | [slow-paths](measurements/slow-paths.md) | Catching up from every server, and the slow seconds on separate machines | Measured before storage sets |
 | [hundred-times](replaced/hundred-times.md) | What breaks first at 100 times Harborline's load | Its next design became storage sets |
 | [baseline](baseline.md) | The commit that later ones are timed against | |
-| [peers](peers.md) | Comparing with etcd and NATS | |
+| [peers](peers.md) | Comparing with etcd, NATS and PostgreSQL | |
 | [figures-of-version-1](measurements/figures-of-version-1.md) | The first release's figures, and its comparison with etcd and NATS | Measured before storage sets |
 | [figures-after-storage-sets](measurements/figures-after-storage-sets.md) | The figures before and after storage sets, and the scenarios that failed on one machine | |
 | [forty-thousand-connections](forty-thousand-connections.md) | Where the CPU of 40,000 connections goes, a hot shard's credit, and taking turns to leave a door | |

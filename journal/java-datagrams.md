@@ -70,7 +70,8 @@ With one gateway the standbys are at the servers, so no row has their probes. Wi
 A client had seven or eight threads, so 5,000 did not fit under a common limit of 32,768. The first 16 clients of a JVM keep their own, and further ones share those. Each still has its own thread for callbacks, since that runs the program's code.
 With 1,600 clients, that took the workers from 13,300 threads to 6,600, of which the benchmark's own are 1,600. The price is that a renewal can wait behind another client's handshake.
 At first they also shared the thread that calls a program's `handlerThreads`, so a factory that blocked kept another client's handlers from starting. A client with such a factory now has its own.
-By the code, a failed client's callback that blocks can still keep the shared watchdog from telling another failed client's waiters. That needs over 16 clients, and has not been run.
+They also share the watchdog, which ended a failed client's waits, and so could run the program's callbacks. One that blocked kept another failed client's waiters from ever being told, as `CrewTest` showed.
+A failed client now gets a thread for that. The watchdog still does it if the JVM can start no thread, since otherwise nobody would be told at all. A spare thread for each client would cover that case too, but would undo much of the saving.
 
 `bench/languages -kills` kills a gateway and the leader in turn, one every 30 s.
 

@@ -2,10 +2,64 @@
 
 ## Problem
 
-"Ten times any peer" means something only if the peers do the same job, tuned, under the same driver.
-[bench/peers](../bench/peers/README.md) is that comparison. The last results are in [figures-of-version-1](measurements/figures-of-version-1.md).
+"Ten times any peer" means something only if the peers do the same job, tuned, under the same driver. [bench/peers](../bench/peers/README.md) is that comparison.
+Its published figures were four releases old. They came from runs of 3 s on a few shared connections, with no TLS, no fault, and no PostgreSQL, which is what most users would try first.
 
-## The first survey, before Driftproof existed
+## The method of 0.7.0
+
+| Question | Chosen | Other options |
+| --- | --- | --- |
+| How many workers? | 4,000 at every rate, on one cluster | A worker for each 12.5 events/s is Harborline's shape. But the driver's 20,000 open files end that at 75,000 events/s, and each rate needs a new cluster. The price is that a worker sends 80 events/s on average at Driftproof's highest rate, and 4 at PostgreSQL's |
+| How is the highest rate found? | Short runs climb, and runs of 30 s come down. A run ends once 1% of all its events are late | Short runs alone flatter: etcd passed 6,300 for 3 s in both trials, and only 4,000 for 30 s |
+| A peak in a closed loop | Removed | Its waits were those of its own queue, and no target names it |
+| At what rate is the leader killed? | 5,000 events/s for all | Each system's own highest rate would compare different loads |
+| Who promotes a PostgreSQL standby? | The driver, at once | Patroni would mostly measure its own timers. It was not run |
+| What is read back? | 200 shards, and the count of all events | Reading all of Driftproof's 38 million events would lengthen each trial |
+
+## Results
+
+A VM with 32 cores (AMD EPYC), whose disk syncs in 0.2 to 0.4 ms. The systems took turns, at the product of commit c371a27a, except for the first trial of NATS and of etcd, which came 45 minutes earlier.
+[peers.jsonl](measurements/peers.jsonl) has the trials, and `bench/peers/run.sh chart` draws [the manual's chart](../docs/reference/comparison.md#timed) from it. Every trial that ended passed its checks.
+
+| | The highest rate | Its p99, ms | The next rate's p99 when its run ended | p99 at 5,000/s | Longest wait through the kill, ms |
+| --- | --- | --- | --- | --- | --- |
+| Driftproof | 320,000 three times | 9.8, 7.4, 9.98 | 12.5, 10.02, 10.4 | 3.8, 4.3, 4.0 | 154, 145, 152 |
+| PostgreSQL | 16,000 three times | 8.7, 8.6, 7.4 | 17.2, 10.5, 12.1 | 5.5, 4.4, 4.4 | 3,297, 2,813, 3,413 |
+| NATS | 5,000 three times | 8.4, 6.8, 7.2 | 16.6, 12.9, 12.1, in short runs | 57 with 2.8 cores stolen, 6.2, 9.2 | 6,425, 7,243. Time ran out before the third kill and its checks |
+| etcd | 4,000 twice | 7.6, 7.8 | 12.5, 12.6 | 17.6, 10.2 | 1,313, 1,323 |
+
+**Both targets are met with a connection for each worker:** 20 times the best peer's rate, or at least 16 times given the ladder's steps, and an eighth of the best wait.
+At 320,000 events/s the servers took 8 cores and the driver 13. Driftproof's three trials repeated 17, 8 and 0 runs for stolen cores, and the peers' none. One repeat decided a result: the first trial's
+first full run at 320,000 had 10.5 ms with 1.4 cores stolen. Without the rule, that trial would have gone down to 250,000.
+
+These are single trials, with full runs of only 5 s:
+
+| Variant | Highest rate | The servers' µs an event | Longest wait, ms |
+| --- | --- | --- | --- |
+| PostgreSQL, as above | 12,500 | 519 | 2,671 |
+| Behind four PgBouncers, with 32 connections to the server | 10,000 | 615 | 1,249 |
+| NATS with 3 streams and not 12 | 4,000 | 1,027 | 8,419 |
+| NATS, 12 shared connections | 12,500, though 25,000 passed for 2 s | 532 | 5,409 |
+| PostgreSQL, 32 shared connections | **160,000** | 57 | 362 |
+| Driftproof, 16 shared connections | **630,000**, with 2.2 cores stolen at 800,000 | 13 | 140 |
+
+**With shared connections the target for the rate is missed,** at 3.9 times. A batch spreads the cost of a statement and its commit over many rows, so what Driftproof adds
+is mostly that its doors make the batches which many small workers cannot. The same table shows that PostgreSQL's promotion takes about 0.3 s. The rest of its 3 s is probably 4,000 processes ending and starting, on one machine.
+
+## What went wrong
+
+- **The first two trials met a busy host,** which took up to 15 cores. Driftproof then passed no full run at any rate down to 1,000, and waited 268 ms through the kill. Eight PgBouncers came down to 2,000
+  events/s, and waited 4.3 s. So a run that misses while cores are stolen is now made again. We had guessed that steal is independent of the load, but it seems to rise when the VM is nearly full, and so the rule spent 16 repeats on a rate that was out of reach.
+- **A fixed timeout of 250 ms kept etcd overloaded** for over a minute after the kill, on three busy cores. The timeouts now grow, and its clients connect to all members beforehand.
+- **etcd with a heartbeat of 10 ms and an election timeout of 100 ms** was tried only on three cores of a very busy machine, with 100 workers. It waited 1,194, 874 and 930 ms, beside Driftproof's 597, 964 and 575. That says
+  little, and on a quiet machine such timers may well come within twice Driftproof's wait.
+- Not tried: PostgreSQL's `commit_delay`, more than 12 streams in NATS, and a paused leader.
+
+## Earlier comparisons
+
+These used an earlier driver, without TLS. [figures-before-version-5](measurements/figures-before-version-5.md#beside-nats-and-etcd) has its last results.
+
+### The first survey, before Driftproof existed
 
 Three servers and the driver shared 14 vCPUs of an AMD EPYC KVM guest and one ext4 virtual disk, with other jobs on
 the machine's other cores. The workload was today's, but with random bytes, 256 connections, `GOGC=200`, and 10 s runs
@@ -43,7 +97,7 @@ leases/s, took 75-84k keepalives/s, and needed 21 s to attach 2 million keys to 
 `bench/peers` repeats neither the faults nor the lease figures, and leaves out Valkey, which has no consensus and was not
 the fastest.
 
-## What changed for the comparison
+### What changed for the comparison
 
 **256 connections were unfair to the peers.** The survey never tried fewer, which makes each batch larger. These are
 single 2 s runs on a shared machine, with a load average of 100 to 180 on 32 cores, so they are only a hint:
@@ -71,7 +125,7 @@ client's `TrySend` and its handling of acknowledgements took the most, and makin
 **The stale token.** Driftproof's client refuses an append by itself once it knows of a revoke, which would test
 nothing. So the check holds back that client's reads until the append is on its way.
 
-## Three runs of commit 9e9fbc5
+### Three runs of commit 9e9fbc5
 
 On a separate 32-vCPU VM that ran nothing else, though its host had other guests.
 [figures-of-version-1](measurements/figures-of-version-1.md#beside-nats-jetstream-and-etcd) has the command. These are all the runs that were made. Each took
@@ -161,7 +215,7 @@ peak/s         2395294@16  294631@12  48489@8
   Whether that or the host held it down is not known.
 - The peers ran with their smaller connection count only, which was NATS's best in the trials above.
 
-## Three runs of commit aa71759
+### Three runs of commit aa71759
 
 The same method, after the work in [tail-latency](measurements/tail-latency.md). The host was much busier than before: the vCPUs waited 123 s for it in the first run.
 
@@ -241,7 +295,7 @@ It had a p99 of 13, 18 and 288 ms at 500,000/s.
 
 On the quieter machine of tail-latency, Driftproof alone at 8a0b7ff had a p99 of 6.7 ms at 1.5 million/s, 8.4 at 2 million, 11.7 at 2.5 million and 46 at 3 million. It kept up with 3.4 million.
 
-## Three runs of commit 09c54ed
+### Three runs of commit 09c54ed
 
 On the VM of the main figures, with no steal time, though its host grew slower from run to run. The last is in the chart.
 
