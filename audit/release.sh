@@ -2,8 +2,8 @@
 # Audits this checkout as a release: with clients in all four languages, a bucket, and an upgrade from the earlier release.
 # Run `.ci/run integration` once before, for its tools. README.md says what each run does.
 #
-#   audit/release.sh DIR                   builds in DIR, and makes the three runs one after another
-#   audit/release.sh DIR upgrade faults    makes only these; `build` makes none
+#   audit/release.sh DIR           builds in DIR, and makes the runs `upgrade` and `faults`, one after another
+#   audit/release.sh DIR faults    makes only that one; `build` makes none
 #
 # SEED draws the faults. With TOGETHER=1 the runs share the machine, and want about four cores each. FLAGS go to each run.
 set -euo pipefail
@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 mkdir -p "$1"
 dir=$(realpath "$1")
 shift
-(($#)) || set -- upgrade faults overload
+(($#)) || set -- upgrade faults
 seed=${SEED:-$RANDOM}
 earlier=$(sed -n 's/^const earlierCommit = "\(.*\)"/\1/p' internal/testing/releases/releases.go)
 
@@ -81,6 +81,12 @@ done
 
 . .ci/s3.sh
 trap stop_s3 EXIT
+# On a starved machine, the store has once taken the first object and still denied that the bucket exists.
+until curl -fsS -m 5 -o /dev/null --aws-sigv4 aws:amz:us-east-1:s3 -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
+  -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" "http://127.0.0.1:$s3_port/history?list-type=2"; do
+  ((SECONDS < s3_deadline))
+  s3_put history "" || sleep 1
+done
 
 run() {
   local name=$1 began=$SECONDS flags twins=go-2,go-3,blocks-2,consumer-2,producer-2
@@ -92,8 +98,7 @@ run() {
       --without "$twins,go-1,http,grpc,cli,blocks-1,consumer-1,python,typescript,java,finder,reader,keys,seeker,feeds")
     ((seed % 2)) || flags+=(--gentle)
     ;;
-  faults) flags=(--each --for 20s --flood 0 --backups 1 --without "$twins" --only "wild-clock,damaged-disk,amnesia,replace,replace-store") ;;
-  overload) flags=(--for 5s --overload 20s --flood 6s --backups 0 --without "$twins,keys,seeker,feeds" --only transfer) ;;
+  faults) flags=(--each --for 20s --overload 15s --flood 5s --backups 1 --without "$twins" --only "wild-clock,damaged-disk,amnesia,replace,replace-store") ;;
   *) echo "no run is named $name" && return 1 ;;
   esac
   rm -rf "${dir:?}/$name"

@@ -297,6 +297,7 @@ The last column marks each entry whose design has been replaced since.
 | [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources | |
 | [audit-of-sets](audit-of-sets.md) | Extending the audit to storage sets, blocks, groups, erasure and all clients | |
 | [checking-the-promises](checking-the-promises.md) | An independent check of every promise through every client, with recoveries that lose commits | |
+| [auditing-release-7](auditing-release-7.md) | The audit copies inboxes in all four languages, strikes during an overload, and rolls with the earlier clients | |
 | [audit-runs](measurements/audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
 | [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |

@@ -739,3 +739,19 @@ Nobody but the author of the change has checked these.
 | `TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted` | It is `TestWorkersBeyondCapacityDoNotStopThoseThatWereAdmitted`, with the same run, and must pass. It is **weaker** in that it allows an election, which one seed in five still has |
 | `TestHandshakesGetTheirShareOfAnyNumberOfCores` | Its three cases of a server that lags are gone with that rule |
 | `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | The door's clock runs 50 times slower, since credit fades with time and a busy machine failed the test. Its steps and assertions are the same |
+
+## A second reading: the storms, the reboot and accepting last
+
+Someone who wrote none of them compared the tests that changed after "The audit's operator beside a paused server".
+
+| Test | Verdict |
+| --- | --- |
+| Those under "Renewals and storms", "Dials after a late handshake" and "The second copy of an index" | As strict or stricter. The trial of a silent gateway now shows a narrower fault, as its row says |
+| "One harness for the known issues" | Every expected verdict is the same, and so is the stale read's trial. The other trials were not compared line by line |
+| `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` | **Weaker** by 1 s than the expected failure, and as strict as the tests beside it. It still fails with the roll call's patch. So the wait of 6 s covers a gateway that is cut off for 4 s, and not always for 5 |
+| `TestHandshakesGetTheirShareOfAnyNumberOfCores` | **Weaker,** as its row says |
+| `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | The same assertions. It no longer shows that the credit is right at the clock's real speed |
+| `TestAllDoorsHearThatOneIsFullUntilItStopsSayingSo` | Stricter, since it allows no wait |
+
+That reader also changed the audit, which nobody else has checked. Its steady workers in Java and Python now acquire their shard again after a vouch, and all clocks are set at once at the start, from the same draws.
+In an upgrade, the new release's workers start before `upgrade finish` if the run has relays. No limit or check was eased.
