@@ -127,6 +127,22 @@ Eight variants then took shuffled turns of 400 ms, about 12 each, in two runs wi
 
 None is kept. The variants that should change little differ among themselves by as much as the best ones gain.
 
+## Beside release 0.6.0
+
+Commit 2db00c71 ran in turn with daddc1d4, which had [the mended lab](mending-the-lab.md), on one VM with TLS, new seeds and a warm-up of 3 s. Every run kept every promise, and lost no lease.
+The tenth has 4,000 workers on two machines, 200,000 shards, 50,000 events/s, one gateway and all the readers. Neither build used `release.pgo`.
+
+| Load | Build | Steal, % | p50, ms | p99, ms | The nodes' cores | Bytes to disk for an event | Start, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `harborline`, 15 s | 0.6.0 | 3.3, 1.4, 0.4 | 19.7, 11.8, 7.5 | 127, 44.5, 16.1 | 13.9, 13.4, 13.2 | 664 to 934 | 52, 52, 44 |
+| | Now | 0.1, 0.1, 0.1 | 6.0, 5.8, 6.1 | 12.1, 11.9, 11.7 | 13.2, 13.2, 13.5 | 1,176 to 1,221 | 11.7, 10.7, 9.6 |
+| A tenth, 5 s | 0.6.0 | 0.0, 0.0, 0.0 | 3.5, 3.7, 3.5 | 5.8, 6.3, 6.2 | 4.1, 4.2, 4.2 | 1,853 to 1,873 | 3.2, 2.5, 2.5 |
+| | Now | 0.0, 0.0, 0.0 | 3.0, 2.8, 3.0 | 4.8, 4.5, 4.7 | 4.7, 4.4, 4.7 | 2,252 to 2,264 | 2.4, 2.3, 2.2 |
+| `three-zones`, 7 s | Now, by itself | 3.4, 0.2, 0.0 | 12.0, 10.9, 10.9 | 19.8, 16.0, 15.4 | 11.2, 11.0, 10.3 | 1,103 to 1,120 | 7.9, 7.7, 7.1 |
+
+Only the last pair at full size is fair, since the release had more steal in the others. There the p99 fell by a quarter and the median by a fifth, for the same CPU.
+**Two figures are worse than the release's:** a tenth of the load takes about a tenth more cores, and the disks take a fifth more bytes or worse.
+
 ## What stands in the way
 
 1. **Threads wait for a core while cores are idle.** On average 9.8 threads were ready and not running, beside 9.0 idle cores. This guest's kernel is started with `sched_vcpu_pack=15`, which by its name packs threads onto few cores.
