@@ -79,14 +79,10 @@ for pid in "${pids[@]}"; do
 done
 [ "$1" != build ] || exit 0
 
+# SeaweedFS names sockets in /tmp after its ports, so two with the same ports collide even across network namespaces.
+: "${DRIFTPROOF_TEST_S3_PORT:=$((19000 + $$ % 100 * 8))}"
 . .ci/s3.sh
 trap stop_s3 EXIT
-# On a starved machine, the store has once taken the first object and still denied that the bucket exists.
-until curl -fsS -m 5 -o /dev/null --aws-sigv4 aws:amz:us-east-1:s3 -u "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
-  -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" "http://127.0.0.1:$s3_port/history?list-type=2"; do
-  ((SECONDS < s3_deadline))
-  s3_put history "" || sleep 1
-done
 
 run() {
   local name=$1 began=$SECONDS flags twins=go-2,go-3,blocks-2,consumer-2,producer-2

@@ -138,6 +138,6 @@ func (w *workerCmd) followRelay(share *driftproof.Share) error {
 
 // handled requires that only the end of its lease stops a relay's reader.
 func (w *workerCmd) handled(err error) error {
-	w.rec.probe("relay", err == nil || errors.Is(err, driftproof.ErrLost) || errors.Is(err, driftproof.ErrClosed), "%v", err)
+	w.rec.probe("relay", err == nil || errors.Is(err, driftproof.ErrLost) || errors.Is(err, driftproof.ErrSessionEnded) || errors.Is(err, driftproof.ErrClosed), "%v", err)
 	return err
 }

@@ -54,7 +54,8 @@ A named producer of 0.6.0 could replay and resume, and one of 0.5.0 only resume,
 ## Wrong guesses
 
 - All clients of both releases at once seemed to fit four cores. With about 60 processes the status stayed degraded for a minute, and the run gave up. That was put down to the CPU, since it has not come back with half the clients, but it was not traced.
-- A store that takes an object seemed to have its bucket. Once SeaweedFS then answered every listing with `NoSuchBucket`, and that run gave up. The script now waits for a listing.
+- Two runs with seed 32468 gave up when the bucket and its objects came and went. It looked like a loss, and then like a slow start of the store. But a second SeaweedFS, in another network namespace, had the same ports, and so replaced
+  the first one's sockets in `/tmp`. The script now picks its ports. One of those runs also took a session's end during a snapshot for a failure, which `relay` now excuses like a lost lease.
 - A fixed time for the faults seemed enough. On busy cores a round took 15 s, so some chosen faults never came. `--each` ends the faults only when all have.
 
 ## Not covered

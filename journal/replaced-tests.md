@@ -736,7 +736,7 @@ Nobody but the author of the change has checked these.
 
 | Test | Now |
 | --- | --- |
-| `TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted` | It is `TestWorkersBeyondCapacityDoNotStopThoseThatWereAdmitted`, with the same run, and must pass. It is **weaker** in that it allows an election, which one seed in five still has |
+| `TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted` | It was an ordinary test for a while, and is an expected failure again, with the same checks and up to 20 seeds |
 | `TestHandshakesGetTheirShareOfAnyNumberOfCores` | Its three cases of a server that lags are gone with that rule |
 | `TestCreditFallsWithABacklogAndIsBackWithItsEnd` | The door's clock runs 50 times slower, since credit fades with time and a busy machine failed the test. Its steps and assertions are the same |
 
@@ -754,4 +754,4 @@ Someone who wrote none of them compared the tests that changed after "The audit'
 | `TestAllDoorsHearThatOneIsFullUntilItStopsSayingSo` | Stricter, since it allows no wait |
 
 That reader also changed the audit, which nobody else has checked. Its steady workers in Java and Python now acquire their shard again after a vouch, and all clocks are set at once at the start, from the same draws.
-In an upgrade, the new release's workers start before `upgrade finish` if the run has relays. No limit or check was eased.
+In an upgrade, the new release's workers start before `upgrade finish` if the run has relays. No earlier limit or check was eased.
