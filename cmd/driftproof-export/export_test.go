@@ -239,6 +239,45 @@ func TestOnlyTheFirstOfTwoHoldersWritesAFileAndTheBookmarkOutlastsIt(t *testing.
 	want(2, "c")
 }
 
+// pausing runs a function before it first replaces a file.
+type pausing struct {
+	store
+	meanwhile func()
+}
+
+func (s *pausing) replace(ctx context.Context, name string, data *io.SectionReader) error {
+	if meanwhile := s.meanwhile; meanwhile != nil {
+		s.meanwhile = nil
+		meanwhile()
+	}
+	return s.store.replace(ctx, name, data)
+}
+
+func TestAHolderThatWasPausedLeavesTheBookmarkAtTheLastFile(t *testing.T) {
+	dir, ctx := t.TempDir(), t.Context()
+	to, err := openStore(ctx, dir)
+	check(t, err)
+	add := func(to store, position string) error {
+		s, err := openSeries(ctx, to, 0)
+		check(t, err)
+		d, err := newDraft()
+		check(t, err)
+		defer d.close()
+		check(t, d.add(driftproof.FeedPage{Events: []driftproof.Event{{Shard: "s", Seq: 1}}, Position: []byte(position)}))
+		return s.add(ctx, d)
+	}
+	if add(&pausing{to, func() { check(t, add(to, "b")) }}, "a") == nil {
+		t.Error("the paused holder goes on after its own file, though another follows that")
+	}
+	for _, name := range []string{"000000000001.parquet", "000000000002.parquet"} {
+		check(t, os.Remove(filepath.Join(dir, "share=0", name)))
+	}
+	s, err := openSeries(ctx, to, 0)
+	if check(t, err); s.latest.File != 2 || string(s.latest.Position) != "b" {
+		t.Errorf("the series ends with file %d at %q", s.latest.File, s.latest.Position)
+	}
+}
+
 type overwriting struct{ store }
 
 func (s overwriting) create(ctx context.Context, name string, data *io.SectionReader) error {

@@ -36,16 +36,24 @@ func openSeries(ctx context.Context, to store, share int) (*series, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("reading %s: %w", s.bookmarkName(), err)
 	}
-	marked := s.latest.File
-	for err = nil; err == nil; {
-		err = s.passNext(ctx)
+	return s, s.catchUp(ctx)
+}
+
+// catchUp passes the files that follow the latest, and moves the bookmark to the last. It then looks once more, since a holder that
+// was paused before it wrote the bookmark may have replaced a later one.
+func (s *series) catchUp(ctx context.Context) error {
+	for marked := s.latest.File; ; {
+		if err := s.passNext(ctx); err == nil {
+			continue
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if s.latest.File == marked {
+			return nil
+		} else if err := s.mark(ctx); err != nil {
+			return err
+		}
+		marked = s.latest.File
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	} else if s.latest.File > marked {
-		return s, s.mark(ctx)
-	}
-	return s, nil
 }
 
 func (s *series) passNext(ctx context.Context) error {
@@ -77,10 +85,10 @@ func (s *series) add(ctx context.Context, d *draft) error {
 	}
 	if err != nil {
 		return fmt.Errorf("writing %s: %w", name, err)
-	} else if err := s.passNext(ctx); err != nil {
+	} else if err := s.catchUp(ctx); err != nil {
 		return err
 	} else if !bytes.Equal(s.latest.Position, d.position) {
-		return fmt.Errorf("another holder has written %s, so the share begins again after that file", name)
+		return fmt.Errorf("another holder has written %s or a later file, so the share begins again after the last", name)
 	}
-	return s.mark(ctx)
+	return nil
 }

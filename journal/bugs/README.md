@@ -479,6 +479,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [A backlog's age started again with its server](backlog-age-starts-again-with-its-server.md)
 - [Unfinished snapshots pushed the only whole one past its size limit](unfinished-snapshots-push-out-the-whole-one.md)
 - [A Parquet export that could write no file looked current](export-that-cannot-write-looks-current.md)
+- [A paused copy of the export took the bookmark back, and events were exported twice](paused-export-takes-the-bookmark-back.md)
 - [After a seek of all its blocks, a pool no longer counted as its inbox's reader](seek-makes-a-pool-forget-its-inbox.md)
 - [Any writer could hold another tenant's retention back with a cursor](any-writer-can-hold-retention-back-with-a-cursor.md)
 - [A mistyped seek let an age limit delete unhandled events](seek-past-the-end-lets-an-age-limit-delete.md)
