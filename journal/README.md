@@ -244,6 +244,7 @@ The last column marks each entry whose design has been replaced since.
 | [sets-on-separate-machines](sets-on-separate-machines.md) | Storage sets under full load on separate machines | |
 | [parallel-apply](parallel-apply.md) | Applying several sets' appends at once, and why the log keeps secrets | |
 | [fleet-on-separate-machines](fleet-on-separate-machines.md) | 40,000 worker processes on separate machines | |
+| [five-years-on-separate-machines](five-years-on-separate-machines.md) | 100,000 workers in three zones, a lost zone, and why the workers' own links break first | |
 | [where-the-time-goes-on-many-machines](where-the-time-goes-on-many-machines.md) | Each phase of 40,000 processes on 59 VMs beside its limit, and why the last were last | |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
 | [leader-bytes](replaced/leader-bytes.md) | Sending events to the followers over one connection, over several, or from the doors | By [storage-sets-authority](storage-sets-authority.md), and then [events-in-the-log](events-in-the-log.md) |

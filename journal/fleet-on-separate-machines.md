@@ -91,3 +91,31 @@ The client's sending and its renewals have been rebuilt since 0.6.0 (daddc1d4), 
 3. **What breaks first when the load rises further?** The same VMs can show that.
 
 [Another entry](five-years-on-separate-machines.md) answers the last two, and [a third](where-the-time-goes-on-many-machines.md) says where the time goes.
+
+### The first answer is no
+
+`bench/fleet` ran for 70 s with TLS, three servers, 16 gateways and 40 VMs of workers. Four gateways were killed at 25 s and started again at 35 s, and four others were paused from 45 to 60 s. The two commits ran in turn, on two clusters.
+The very first pair had 32 VMs of workers. We then gave up the two that had lost most time to their hosts, and added ten. The load began 22 to 30 s after the first dial, and 60 to 70 s after it for 0.6.0.
+**In every run, all 34,052,323 events were confirmed with the right numbers.** They were not read back.
+
+| | bdd339ba | 0.6.0 beside it | 2db00c71, on the second cluster | 0.6.0 beside it |
+| --- | --- | --- | --- | --- |
+| Taken by the hosts, % | 13, 13, 14 | 13, 16, 18 | 21, 24, 22 | 23, 21, 22 |
+| Every worker has a shard after, s | 11.4, 12.6, 11.7 | 58, 56, 59 | 34.1, 13.6, 12.1 | 62, 62, 68 |
+| p50, ms | 28, 25, 24 | 25, 24, 34 | 41, 53, 101 | 43, 35, 48 |
+| p99, s | 0.83, 0.29, 0.32 | 0.32, 0.96, 6.1 | 21.3, 5.8, 8.2 | 17.5, 1.1, 1.4 |
+| **Longest wait, s** | **10.6, 7.5, 11.1** | 4.8, 15.0, 19.3 | **35.1, 15.8, 13.6** | 18.3, 19.3, 16.6 |
+| The median VM's longest wait at the kill, s | 0.48, 0.35, 0.26 | 0.61, 0.58, 0.55 | 0.58, 0.91, 0.79 | 2.1, 0.75, 1.6 |
+| And at the pause | 0.79, 0.79, 0.79 | 1.1, 1.1, 1.3 | 7.8, 0.91, 4.1 | 2.7, 1.2, 2.7 |
+| Leases lost | 0, 0, 0 | 0, 0, 64,512 | **500**, 0, 0 | 540,281, 0, 0 |
+
+**The start is five times as fast. The longest wait is not a third of what it was, but about three quarters, and one run lost leases.** The lost leases of both releases were all on VMs whose hosts took 4 to 6 of their 8 cores.
+Those of 0.6.0 went during its start. Ours belonged to ten workers on two VMs with 0.3 of a core idle, which lost next to no packets. They went from 3 s after the pause on, and we did not trace the clients.
+
+**On the second cluster our p99 was worse than that of 0.6.0 in all three pairs.** We cannot tell whether the commit or the busier hosts made it differ from the first. We saw two causes.
+
+- **The hot shard's worker was slow.** It has a tenth of all events, so it alone sets the p99. It fell 23 s behind in the first run and 7 s in the second, on VMs that lost 3 to 5 cores. The same happened to 0.6.0 in its first run.
+- **One gateway had far too many clients.** With no zone named, [the fleet spreads by noisy round trips](where-the-time-goes-on-many-machines.md#what-it-says), and the busiest gateway had 6,000 to 8,300 where 2,500 is even. 0.6.0's had 4,500 to 6,900.
+  During the last pause that VM dropped 5,600 packets a second, against 900 for 0.6.0. This looks like [the full link](five-years-on-separate-machines.md#more-load) of the larger runs.
+
+One run of bdd339ba with a zone named for all had no gateway over 2,802 clients, a p99 of 0.17 s and a longest wait of 6.1 s. So the next things to try are a choice among doors that one noisy sample cannot skew, and a client that slows down when its own packets are lost.
