@@ -104,3 +104,13 @@ A feed has one page under way, so the server, the door, TLS and the parser take 
 | A door that reads ahead, and confirms, for its callers over gRPC | By the profile it would reach about half of Go's rate. It is the next thing to try |
 
 A short read stays slow whatever is done, since the JVM is cold.
+
+## What bounds each miss
+
+None of these was measured again for 0.7.0, so the figures above stand.
+
+| Target | Last figure | What bounds it |
+| --- | --- | --- |
+| A door's cost within 1.5 times Go's | 1.54 to 1.68 times | The calls that are left over gRPC: lists of doors, probes and renewals on the connection. Rarer lists should save 4 of the 13 µs, which is still unconfirmed |
+| Catching up within twice Go's time | 1.8 to 9.6 times for a feed | One page is under way at a time, and a short read meets a cold JVM |
+| 5,000 clients through ten minutes of kills | Shown for 1,500 | The test machine's cores. A start takes about 90 ms of CPU, so 5,000 need about 14 s of 32 cores, which is longer than a lease. The full run may thus still fail at its start |
