@@ -10,7 +10,7 @@
 | A start of 40,000 in 10 s | 9.9 to 10.7 s on 32 cores that the workers share, and 12.9 s in the simulation on eight | [A cheaper start](handshake-share.md). A worker costs the nodes 1.9 ms, which is 9.5 s of eight cores |
 | `doors-fail` within 0.7 s | Missed | In a crowd, [an idle worker's first probe](one-rule-for-renewals.md#32000-workers-on-one-core) waits up to 0.6 s, and a path is silent 0.24 s later. With earlier probes, 34,000 workers collapsed in 12 of 12 runs |
 | The same within 1.5 s without UDP | 0.9 s in the simulation, and missed on one machine | [Earlier standbys](one-rule-for-renewals.md#without-udp). The workers and their TLS fill that machine before any fault |
-| `surge` and `zone-returns` | Missed | All five servers write to one disk. Nothing has been tried with a disk for each |
+| `surge` and `zone-returns` | Missed | All five servers write to one disk. In one run of `zone-returns`, which was cut off before its report, that took 330 to 720 MB/s and was busy for 40 to 100% of each 5 s. Nothing has been tried with a disk for each |
 | A new client beside a dead and a silent address | It waits | [Two revoked nodes](asking-before-the-key.md#the-rule) can say all that the two sound doors do, so no rule starts that client and keeps its key from them |
 
 [The manual](../docs/reference/performance.md#during-failures) has the scenarios' figures.
