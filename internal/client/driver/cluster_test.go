@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const lease = 10 * time.Second
@@ -69,6 +71,7 @@ type cluster struct {
 	changed           *sync.Cond
 	doors             map[string]*door
 	conns             map[*wire.Outbox]string
+	version           uint32 // of the cluster, or 0 for the newest
 	dials, handshakes int
 	standbys          int // of all handshakes so far, those that were for one
 }
@@ -131,7 +134,7 @@ func (c *cluster) set(to condition, addrs ...string) {
 
 func (c *cluster) welcome(self string) *pb.Welcome {
 	w := &pb.Welcome{Cluster: "c", Self: self, Servers: c.servers, SpreadMs: uint32(c.spread.Milliseconds()), Zones: map[string]string{},
-		NoStandbys: c.doors[self].saysFull}
+		NoStandbys: c.doors[self].saysFull, Version: cmp.Or(c.version, version.Newest)}
 	for _, addr := range c.gateways {
 		if d := c.doors[addr]; d.condition != killed {
 			w.Doors, w.Zones[addr] = append(w.Doors, addr), d.zone

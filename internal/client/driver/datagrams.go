@@ -3,6 +3,7 @@ package driver
 import (
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // takePass lets renewals and small appends go as datagrams from now on. The lock is held.
@@ -23,8 +24,17 @@ func (d *Driver) takePass(pass *pb.Pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)
 		if len(pass.GetPermit()) > 0 {
 			d.cfg.Finder.ClearSuspects() // such a pass comes after the true list
-			d.Core.UsePaths(pathHost{d})
+			d.paths.permitted = true
 		}
+	}
+	d.allowPaths()
+}
+
+// allowPaths follows each pass and each Welcome. A door of 0.6.0 opens a path, but drops the renewals and the pieces of appends
+// that come on it. A path may lead to any door, so the client opens none until a door has said that the cluster is past such doors.
+func (d *Driver) allowPaths() {
+	if d.paths.permitted && d.doors.version >= version.V7 {
+		d.Core.UsePaths(pathHost{d})
 	}
 }
 

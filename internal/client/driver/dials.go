@@ -84,6 +84,7 @@ func (d *Driver) welcomed(conn *dial.Conn, body []byte) error {
 	err := wire.ParseMessage(body, w)
 	if err == nil {
 		d.doors.Welcomed(conn, w)
+		d.allowPaths()
 	}
 	return err
 }

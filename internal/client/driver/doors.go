@@ -43,6 +43,7 @@ type Doors struct {
 
 	active, standby *dial.Conn // either may be nil
 	addr            string     // of the latest active connection
+	version         uint32     // of the cluster: the highest that any door has given
 	need            dial.Need
 	replan          bool // the Finder may have a new step, though the need is the same
 	needsPass       bool // no datagram counts until a connection has brought one
@@ -212,6 +213,7 @@ func (o *Doors) Welcomed(conn *dial.Conn, w *pb.Welcome) {
 }
 
 func (o *Doors) heed(w *pb.Welcome) {
+	o.version = max(o.version, w.GetVersion())
 	o.core.Place(w.GetSlotSets())
 	o.core.FirstCredit(int(w.GetFirstCredit()))
 	o.judge.SetCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)

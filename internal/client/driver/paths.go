@@ -16,6 +16,8 @@ const pathBurst = 100 * time.Microsecond
 
 // paths has the sockets for what goes as datagrams.
 type paths struct {
+	permitted bool // the pass lets the client open one
+
 	link     *datagram.Link    // of the open path, or nil
 	staged   *datagram.Appends // or nil
 	sentAt   clock.Instant

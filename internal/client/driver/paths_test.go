@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // ports plays the doors' ends of paths, which store every append.
@@ -26,6 +27,12 @@ type ports struct {
 }
 
 func (c *cluster) startWithDatagrams() *ports {
+	p := c.startWithPass()
+	c.until(c.client.Core.Doors().DatagramsPass)
+	return p
+}
+
+func (c *cluster) startWithPass() *ports {
 	p, given := new(ports), new(pb.Response)
 	p.Learn(datagram.NewSecret(), true)
 	coded, _ := p.Refresh(nil, 0, new(datagram.Permit), 0)
@@ -41,7 +48,6 @@ func (c *cluster) startWithDatagrams() *ports {
 	}
 	c.client.takePass(given.GetPass())
 	c.client.Unlock()
-	c.until(c.client.Core.Doors().DatagramsPass)
 	return p
 }
 
@@ -109,6 +115,19 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 }
 
 func (p *ports) loses() bool { return rand.Int32N(100) < p.loss.Load() }
+
+// A door of 0.6.0 opens a path, and ignores the renewals on it.
+func TestNoPathIsOpenedUntilEveryDoorTakesCallsOnIt(t *testing.T) {
+	repeat(t, 1, 3, 1, func(c *cluster) {
+		c.version = version.V6
+		p := c.startWithPass()
+		c.append()
+		time.Sleep(time.Minute)
+		c.want(p.sockets.Load() == 0, "%d sockets are open at version 6", p.sockets.Load())
+		c.change(func(*door) { c.version = version.V7 }, c.door())
+		c.until(c.client.Core.Doors().DatagramsPass)
+	})
+}
 
 func TestAClientThatHasStoppedKeepsNoSocket(t *testing.T) {
 	repeat(t, 1, 3, 1, func(c *cluster) {
