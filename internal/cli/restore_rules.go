@@ -27,7 +27,7 @@ func (c restoreCmd) decideRules(a *app, b *backup.Backup) error {
 	rows := [][]any{{"RETENTION RULE", "MATCH", "MAX_AGE", "MAX_BYTES", "OPTIONS"}}
 	for _, r := range rules {
 		rows = append(rows, ruleView{Name: r.GetName(), Prefix: r.GetIsPrefix(), MaxAgeMs: r.MaxAge().Milliseconds(), MaxBytes: r.GetMaxBytes(), Ambiguous: r.GetAmbiguous(),
-			Strict: r.GetStrict(), WaitFor: r.GetWaitFor()}.cells())
+			Strict: b.State.AsUpgraded(r).GetStrict(), WaitFor: r.GetWaitFor()}.cells())
 	}
 	a.out.table(rows)
 	choose := fmt.Sprintf("A backup cannot tell which retention rules were removed or eased after it was taken, and they delete events as soon as the new cluster starts. "+

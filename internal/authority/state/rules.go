@@ -218,7 +218,7 @@ func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
 	list := &pb.ListRetentionResponse{}
 	for _, r := range m.rules {
 		if reachOf(k).Includes(scopeOf(r)) || r.IsPrefix && scopeOf(r).Includes(reachOf(k)) {
-			shown := proto.CloneOf(r)
+			shown := proto.CloneOf(m.AsUpgraded(r))
 			shown.WaitFor = slices.DeleteFunc(shown.WaitFor, func(group string) bool { return m.checkPoolAccess(key, pb.Role_ROLE_READ, group) != nil })
 			list.Rules = append(list.Rules, shown)
 		}

@@ -26,11 +26,17 @@ func (m *Machine) beginWaiting(to uint8) {
 	}
 	m.waitingSince = m.ServiceTime()
 	for i, r := range m.rules {
-		if r.GetMaxAgeMs() > 0 {
-			m.rules[i] = proto.CloneOf(r)
-			m.rules[i].Strict = true
-		}
+		m.rules[i] = m.AsUpgraded(r)
 	}
+}
+
+// AsUpgraded returns a rule as it must be shown and judged. Before version 7 an age limit waits for no pool, and it stays strict afterward.
+func (m *Machine) AsUpgraded(r *pb.RetentionRule) *pb.RetentionRule {
+	if !m.has(waitingRules) && r.GetMaxAgeMs() > 0 {
+		r = proto.CloneOf(r)
+		r.Strict = true
+	}
+	return r
 }
 
 // TrustsPositionTime reports whether a feed whose position has that service time has had all earlier events. Before version 7 the time

@@ -26,6 +26,9 @@ func TestRulesOfAnEarlierVersionStayStrict(t *testing.T) {
 		if r.m.WaitsForPools(before[0]) {
 			t.Errorf("%s: a rule waits at version 6", name)
 		}
+		if listed, _ := r.m.listRetention(0); !listed.GetRetention().GetRules()[0].GetStrict() {
+			t.Errorf("%s: at version 6 the rule is listed as %v", name, listed)
+		}
 		raise(r)
 		r.must(&pb.RetentionRule{Name: "b", IsPrefix: true, MaxAgeMs: 1000})
 		r.m = reload(t, snapshotOf(r.m))
