@@ -30,7 +30,7 @@ type Host interface {
 	Unreachable() bool
 	// OpenPath asks the connection's door for a path, or else another door, and then another at each try.
 	OpenPath(own bool, try int)
-	// ClosePath closes the path, and sends again whatever that has left unanswered. It may call the Chooser.
+	// ClosePath closes the path, and sends again whatever that has left unanswered, but only after the present call has returned.
 	ClosePath()
 	// Sweep is called now and then while appends are on the connection. It may call the Chooser.
 	Sweep()

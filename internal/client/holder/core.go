@@ -117,7 +117,7 @@ func New(host Host, random *rand.Rand) *Core {
 	c.calls.byID = map[uint64]*Call{}
 	c.initSender()
 	c.doors = chooser.New(doorHost{c}, random)
-	c.doorTimer.fire, c.path.loss.timer.fire = c.doors.Check, c.resendLost
+	c.doorTimer.fire, c.path.loss.timer.fire, c.path.closed.fire = c.doors.Check, c.resendLost, c.resendOffPath
 	c.timers.init(&c.doorTimer, &c.path.loss.timer)
 	return c
 }

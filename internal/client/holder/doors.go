@@ -32,9 +32,10 @@ func (h doorHost) Unreachable() bool          { return h.host.Unreachable() }
 func (h doorHost) OpenPath(own bool, try int) { h.path.host.OpenPath(own, try) }
 func (h doorHost) Sweep()                     { h.sweepForgotten() }
 
+// ClosePath sends nothing by itself, since the core may be in the middle of choosing a way for what it would send.
 func (h doorHost) ClosePath() {
 	h.path.host.ClosePaths()
-	h.resendOffPath()
+	h.set(&h.path.closed, h.now)
 }
 
 // onConnection returns the bytes of the appends that await an answer there.

@@ -47,6 +47,7 @@ type path struct {
 	rider    *Session // or nil
 	rideFrom clock.Instant
 	loss     loss
+	closed   timer // for resendOffPath
 	slots    [wire.LastWindowSlot + 1]struct {
 		batch  batchID
 		packet uint32

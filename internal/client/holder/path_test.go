@@ -359,3 +359,21 @@ func TestAStallOfTheClientDelaysItsFailoverByLittleMoreThanItsLength(t *testing.
 	h.pass(chooser.OverdueAfter)
 	h.want("a request to another door", len(h.asked) > 0)
 }
+
+func TestALossThatIsMendedAfterALongPauseSendsEachAppendOnce(t *testing.T) {
+	h, l := withPath(t)
+	h.session.duration = time.Minute
+	h.pass(testLease / 2)
+	h.reply(take(h.harness, (*pb.Request).GetRenew), time.Minute)
+	h.send(l, 1)
+	h.datagrams()
+	h.tell(nil)
+	h.core.window.enlist(l) // as when it has waited for room, and been sent since
+	h.boot = h.boot.Add(datagram.PathLifetime/2 + time.Second)
+	h.core.Advance(h.boot)
+	h.pass(0)
+	sent := h.copies()
+	h.want("one copy on the connection, since the path was idle for too long", len(sent) == 1 && h.closes == 1 && len(h.onPath) == 0, sent)
+	h.ack(wire.Stored, sent...)
+	h.wantOutcomes(Stored)
+}
