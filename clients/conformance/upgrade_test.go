@@ -86,9 +86,6 @@ func (w *world) repeatEvents(id, openAt, sendAt string) {
 		{1, "#abcdefg", "[]"},
 		{24, "h", "[]"},
 	} {
-		if run.calls == "XYdefZ" && openAt != sendAt {
-			continue // the earlier door stores Z before the client can know which door it has
-		}
 		var outcomes []string
 		failure := open(run.first)
 		for letters := range strings.FieldsSeq(run.calls) {
@@ -103,5 +100,24 @@ func (w *world) repeatEvents(id, openAt, sendAt string) {
 		}
 	}
 	w.equal("the inbox", w.text("arrivals/0")[before:], events("#abcdefgh"))
+
+	if openAt != sendAt { // another process passes this one, which has begun among the events that are compared one by one
+		id += "-passed"
+		other, err := w.client.NewProducer(w.ctx, "arrivals", driftproof.ProducerOptions{ID: id})
+		w.must(err)
+		publish := func(letters string) {
+			for _, e := range events(letters) {
+				w.must(other.Publish(w.ctx, driftproof.Message{Data: []byte(e)}))
+			}
+		}
+		publish("uvwxyz")
+		w.equal("the open", open(3), "")
+		publish("#")
+		moveTo(openAt)
+		d.publish(events("wxyz")...).succeeds()
+		moveTo(sendAt)
+		w.equal("other repeats", d.publish(events("0123456789ABXDEFZ")...).outcome().Error, "conflict")
+		w.equal("the inbox", w.text("arrivals/0")[before:], events("#abcdefghuvwxyz#"))
+	}
 	w.equal("the close", d.start(command{Op: "close"}).outcome().Error, "conflict")
 }

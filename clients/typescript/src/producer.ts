@@ -50,6 +50,8 @@ export class Producer {
   readonly #inbox: string;
   /** It began among the stored numbers, so its mark may not stand for the earlier events. */
   readonly #midway: boolean;
+  /** No call crosses this number: a door of 0.6.0 would store the new events without comparing the repeats. */
+  #repeatsEnd: number;
   /** The inbox has the numbers from `stored` up to this, and has yet to compare their events. */
   #sent: number;
   readonly #unsent: Batch[] = [];
@@ -70,6 +72,7 @@ export class Producer {
     this.#inbox = inbox;
     this.#next = this.#sent = this.#stored = first;
     this.#midway = first > 1 && first < found.next;
+    this.#repeatsEnd = this.#midway ? Number(found.next) : 0;
     if (this.#midway && found.uncompared === undefined) throw this.#cannotCompare();
   }
 
@@ -160,6 +163,11 @@ export class Producer {
     const { settings } = this.#all;
     const since = this.#unsent[0]?.since ?? 0;
     const { events, subjects, size } = this.#join();
+    const repeats = this.#repeatsEnd - this.#sent;
+    if (repeats > 0 && repeats < events.length) {
+      this.#unsent.unshift({ copies: events.splice(repeats), subjects: subjects.splice(repeats), size, since });
+      this.#size += size;
+    }
     const most = this.#unsent.length > 0 ? Math.min(2 * this.#joined, MOST_JOINED) : this.#joined;
     const request = {
       inbox: this.#inbox,
@@ -173,6 +181,8 @@ export class Producer {
     const began = performance.now();
     const reply = await this.#call((service, options) => service.publish(request, options), size);
     const pending = reply.uncompared ?? (reply.repeated > 0 && (await this.#isUncompared(reply)));
+    // Another process may have come further.
+    if (Number(reply.next) === this.#repeatsEnd) this.#repeatsEnd = Number((await this.#find()).next);
     this.#mark = reply.mark;
     this.#sent += events.length;
     if (!pending) this.#stored = this.#sent;
@@ -187,10 +197,14 @@ export class Producer {
 
   /** A door of 0.6.0 does not say. It has compared repeats if they reach the latest event, by a whole mark. */
   async #isUncompared(reply: PublishResponse): Promise<boolean> {
-    const find = { inbox: this.#inbox, producer: this.id };
-    const latest = await this.#call((service, options) => service.publish(find, options), 0);
+    const latest = await this.#find();
     if (this.#midway && latest.mark !== reply.mark) throw this.#cannotCompare();
     return latest.next !== reply.next;
+  }
+
+  #find(): Promise<PublishResponse> {
+    const find = { inbox: this.#inbox, producer: this.id };
+    return this.#call((service, options) => service.publish(find, options), 0);
   }
 
   #cannotCompare(): DriftproofError {

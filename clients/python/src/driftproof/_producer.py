@@ -52,6 +52,8 @@ class Producer:
         self.id, self.next, self.stored = found.producer, first, first
         self._sent = first  # the inbox has the numbers from `stored` up to this, and has yet to compare their events
         self._midway = 1 < first < found.next  # so its mark may not stand for the earlier events
+        # No call crosses this number: a door of 0.6.0 would store the new events without comparing the repeats.
+        self._repeats_end = found.next if self._midway else 0
         if self._midway and not found.HasField("uncompared"):
             raise self._cannot_compare()
         self._all, self._inbox, self._turn, self._report = producers, inbox, loops_slice(), Report()
@@ -182,6 +184,10 @@ class Producer:
             more, their_size, _ = self._unsent.popleft()
             events += more
             size += their_size
+        if 0 < (repeats := self._repeats_end - self._sent) < len(events):
+            self._unsent.appendleft((tuple(events[repeats:]), size, since))
+            self._size += size
+            del events[repeats:]
         most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
         request = pb.PublishRequest(
             inbox=self._inbox, producer=self.id, number=self._sent, mark=self._mark, replay=True
@@ -189,6 +195,8 @@ class Producer:
         put_events(request, events)
         reply = await self._call(request, size)
         pending = await self._is_uncompared(reply)
+        if reply.next == self._repeats_end:  # another process may have come further
+            self._repeats_end = (await self._find()).next
         self._sent, self._mark = reply.next, reply.mark
         if not pending:
             self.stored = self._sent
@@ -205,11 +213,14 @@ class Producer:
         """A door of 0.6.0 does not say. It has compared repeats if they reach the latest event, by a whole mark."""
         if reply.HasField("uncompared") or not reply.repeated:
             return reply.uncompared
-        find = pb.PublishRequest(inbox=self._inbox, producer=self.id)
-        latest = await self._all.doors.call("Publish", find, pb.PublishResponse)
+        latest = await self._find()
         if self._midway and latest.mark != reply.mark:
             raise self._cannot_compare()
         return latest.next != reply.next
+
+    async def _find(self) -> pb.PublishResponse:
+        find = pb.PublishRequest(inbox=self._inbox, producer=self.id)
+        return await self._all.doors.call("Publish", find, pb.PublishResponse)
 
     def _cannot_compare(self) -> ConflictError:
         return ConflictError(

@@ -70,6 +70,12 @@ public final class Publisher {
   /** It began among the stored numbers, so its mark may not stand for the earlier events. */
   private final boolean midway;
 
+  /**
+   * No call crosses this number: a door of 0.6.0 would store the new events without comparing the
+   * repeats.
+   */
+  private long repeatsEnd;
+
   /** The inbox has the numbers from {@code stored} up to this, and has yet to compare them. */
   private long sent;
 
@@ -90,6 +96,7 @@ public final class Publisher {
     this.all = all;
     this.from = from;
     midway = from.getNumber() > 1 && from.getNumber() < found.getNext();
+    repeatsEnd = midway ? found.getNext() : 0;
     if (midway && !found.hasUncompared()) {
       throw cannotCompare();
     }
@@ -221,6 +228,12 @@ public final class Publisher {
       entries.addAll(batch.entries);
       total += batch.size;
     }
+    if (repeatsEnd > sent && repeatsEnd - sent < entries.size()) {
+      List<Entry> rest = entries.subList((int) (repeatsEnd - sent), entries.size());
+      unsent.addFirst(new Batch(List.copyOf(rest), total, since));
+      size += total;
+      rest.clear();
+    }
     return new Batch(entries, total, since);
   }
 
@@ -255,7 +268,8 @@ public final class Publisher {
    * latest event, by a whole mark.
    */
   private void complete(Scope scope, PublishResponse reply, Consumer<PublishResponse> done) {
-    if (reply.hasUncompared() || reply.getRepeated() == 0) {
+    boolean unsaid = !reply.hasUncompared() && reply.getRepeated() > 0;
+    if (!unsaid && reply.getNext() != repeatsEnd) {
       done.accept(reply);
       return;
     }
@@ -264,7 +278,12 @@ public final class Publisher {
         Rpc.PUBLISH,
         from.toBuilder().clearNumber().clearMark().build(),
         latest -> {
-          if (midway && !latest.getMark().equals(reply.getMark())) {
+          if (reply.getNext() == repeatsEnd) { // another process may have come further
+            repeatsEnd = latest.getNext();
+          }
+          if (!unsaid) {
+            done.accept(reply);
+          } else if (midway && !latest.getMark().equals(reply.getMark())) {
             scope.fail(cannotCompare());
           } else {
             done.accept(
