@@ -16,7 +16,7 @@
     <dependency>
       <groupId>io.github.driftproof</groupId>
       <artifactId>driftproof</artifactId>
-      <version>0.7.0</version>
+      <version>0.7.1</version>
     </dependency>
   </dependencies>
 
