@@ -118,7 +118,7 @@ func CheckUpgrade(view Viewer) error {
 		id, _ := m.Lookup(stream)
 		if rule := m.Retention(id); refusal == nil && !rule.GetStrict() && m.AsUpgraded(rule).GetStrict() {
 			refusal = pb.Errorf(pb.Code_CODE_REFUSED, "%q has a worker's latest snapshot, and the upgrade would let the age limit of the rule %q delete it: "+
-				"remove that rule, finish the upgrade, and set the rule again", stream, rule.GetName())
+				"set that rule with only `--max-bytes 1000TiB`, which keeps wider rules off its streams, then finish the upgrade, and set it as it was", stream, rule.GetName())
 		}
 	})
 	return cmp.Or(err, refusal)

@@ -25,9 +25,10 @@ func TestAnAgeLimitIsJudgedAsStrictUntilTheUpgradeIsFinished(t *testing.T) {
 	fails(t, c.command(rule...), "latest snapshot", "--force")
 	succeeds(t, c.command(append(rule, "--force")...))
 	check(t, contains(succeeds(t, c.command("retention", "list")), "--strict"))
+	succeeds(t, c.command("retention", "set", "", "--prefix", "--max-age", "1ms", "--force")) // which must never reach the snapshot
 
-	fails(t, c.command("upgrade", "finish"), `"state/0" has a worker's latest snapshot`, "remove that rule")
-	succeeds(t, c.command("retention", "remove", "state/", "--prefix"))
+	fails(t, c.command("upgrade", "finish"), `"state/0" has a worker's latest snapshot`, "only `--max-bytes 1000TiB`")
+	succeeds(t, c.command("retention", "set", "state/", "--prefix", "--max-bytes", "1000TiB"))
 	succeeds(t, c.command("upgrade", "finish"))
 	succeeds(t, c.command(rule...))
 	check(t, contains(succeeds(t, c.command("read", "state/0")), "a part", "another"))
