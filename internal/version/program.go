@@ -13,11 +13,13 @@ const (
 	V5 = 5
 	// V6 is the version of release 0.6.0.
 	V6 = 6
-	// V7 guards whatever a program of version 6 does not understand: rules of apply, messages and files.
+	// V7 is the version of releases 0.7.0 and 0.7.1.
 	V7 = 7
+	// V8 guards whatever a program of version 7 does not understand: rules of apply, messages and files.
+	V8 = 8
 
 	// Newest is the highest version that this program supports.
-	Newest = 7
+	Newest = 8
 	// Oldest is the lowest version at which this program serves. It opens data of any earlier one, and its
 	// leader then commits this version before the doors serve.
 	Oldest = Newest - 1

@@ -20,7 +20,7 @@ import (
 // written only once the cluster has that version.
 const (
 	snapshotMagic   = "DPSTATE"
-	snapshotVersion = version.V7
+	snapshotVersion = version.V8
 	blockHeader     = 8
 	// blockTarget is about 100 µs of work.
 	blockTarget = 24 << 10

@@ -88,7 +88,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 }
 
 // lastKind is the highest kind of entry that a version of the cluster has.
-var lastKind = [version.Newest + 1]Kind{3: KindHeads, 4: KindHeads, 5: KindHeads, 6: KindHeads, 7: KindHeads}
+var lastKind = [version.Newest + 1]Kind{3: KindHeads, 4: KindHeads, 5: KindHeads, 6: KindHeads, 7: KindHeads, 8: KindHeads}
 
 // Check fails with ErrVersion if the entry has anything that a cluster of the given version does not know. Servers
 // of different releases might act on that differently. It also returns the entry's commands, if it has any.
