@@ -50,7 +50,7 @@ func (r *runCmd) upgrade(ctx context.Context, c *cluster, found func() error) er
 	err := r.roll(ctx, t)
 	c.rec.probe("upgrade", err == nil, "%v", err)
 	said, _ := c.driftproof("status", "--no-discovery")
-	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 6"), "the status says: %s", said)
+	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 7"), "the status says: %s", said)
 	if len(producers) > 0 { // the changelog has those with an id of their own rebuilt at this point, which go on under that id
 		stop(syscall.SIGTERM, producers...)
 		start(slices.DeleteFunc(slices.Clone(c.workers), (*process).isRunning)...)
@@ -58,7 +58,7 @@ func (r *runCmd) upgrade(ctx context.Context, c *cluster, found func() error) er
 	}
 	t.note("upgrade finish")
 	said, _ = c.driftproof("upgrade", "finish", "--no-discovery")
-	c.rec.probe("upgrade", strings.Contains(said, "now at version 7"), "`upgrade finish` says: %s", said)
+	c.rec.probe("upgrade", strings.Contains(said, "now at version 8"), "`upgrade finish` says: %s", said)
 	c.awaitRepair()
 	c.findLoss()
 	return err
@@ -102,7 +102,7 @@ func (r *runCmd) planOldClients(c *cluster, hasSets bool) (workers, bystanders, 
 // roll restarts every node with the cluster's program. Unless it is gentle, each is killed a few times as it opens the old folders.
 func (r *runCmd) roll(ctx context.Context, t *track) (err error) {
 	nodes := func() []*process { return slices.Concat(t.servers, t.setNodes(), t.gateways) }
-	if said, _ := t.driftproof("status", "--no-discovery"); !strings.Contains(said, "Cluster version 6") {
+	if said, _ := t.driftproof("status", "--no-discovery"); !strings.Contains(said, "Cluster version 7") {
 		return r.restartWith(t, t.binary, nodes()...)
 	}
 	isNew := func(p *process) bool { return p.argv[0] == t.binary }

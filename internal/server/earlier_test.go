@@ -78,7 +78,7 @@ func (c *oldCluster) wantRevokedKeyRefused() {
 
 func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
 	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v4/raised", "v4/founded", "v5/cluster", "v5/raised", "v5/founded",
-		"v6/cluster", "v6/raised", "v6/founded"}, func(c *oldCluster) {
+		"v6/cluster", "v6/raised", "v6/founded", "v7/cluster", "v7/raised", "v7/founded"}, func(c *oldCluster) {
 		want := func(at int) {
 			c.wantWhole()
 			c.wantVersion(at)
@@ -106,7 +106,7 @@ func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
 }
 
 func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
-	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster", "v7/cluster"}, func(c *oldCluster) {
 		c.newRecords = true
 		c.revive(true)
 		c.check(c.startAll())
@@ -131,7 +131,7 @@ func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
 }
 
 func TestAnUpgradeThatKeepsTheWitnessesNeedsNoRecord(t *testing.T) {
-	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster", "v7/cluster"}, func(c *oldCluster) {
 		c.newRecords = true
 		c.check(c.startAll())
 		c.wantWhole()
@@ -139,7 +139,7 @@ func TestAnUpgradeThatKeepsTheWitnessesNeedsNoRecord(t *testing.T) {
 }
 
 func TestServersThatAnEarlierReleaseFoundedStart(t *testing.T) {
-	eachKept(t, []string{"v3/unstarted", "v4/unstarted", "v5/unstarted", "v6/unstarted"}, func(c *oldCluster) {
+	eachKept(t, []string{"v3/unstarted", "v4/unstarted", "v5/unstarted", "v6/unstarted", "v7/unstarted"}, func(c *oldCluster) {
 		c.newRecords = true
 		c.check(c.startAll())
 		c.client = c.door(0, "")
@@ -154,7 +154,7 @@ func TestServersThatAnEarlierReleaseFoundedStart(t *testing.T) {
 
 // Without a leader, a server cannot tell what the end of its log is worth, and its rules are not those of this program.
 func TestAServerWithEarlierDataServesNothingUntilItsVersionIsRaised(t *testing.T) {
-	eachKept(t, []string{"v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
 		all := c.disks
 		c.disks = all[:1]
 		c.check(c.startAll())
@@ -220,13 +220,13 @@ func (c *oldCluster) wantRestored(b *backup.Backup, err error) {
 }
 
 func TestABackupFileOfAnEarlierReleaseIsRestored(t *testing.T) {
-	eachKept(t, []string{"v1/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v1/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster", "v7/cluster"}, func(c *oldCluster) {
 		c.wantRestored(backup.Open(c.ctx, bytes.NewReader(c.read("backup"))))
 	})
 }
 
 func TestARepositoryOfAnEarlierReleaseIsRestored(t *testing.T) {
-	eachKept(t, []string{"v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster", "v7/cluster"}, func(c *oldCluster) {
 		repository := backup.Repository{Objects: archive.New(archive.Folder{FS: c.load("backups"), Dir: "."}, clock.System{}),
 			Scratch: func() (backup.Scratch, error) { return os.CreateTemp(c.t.TempDir(), "") }}
 		if all, err := repository.List(c.ctx); len(all) != 2 || err != nil {

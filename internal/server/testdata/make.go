@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This program made the clusters of v3 to v6. make.sh builds it in a checkout of the release that founds the cluster.
+// This program made the clusters of v3 to v7. make.sh builds it in a checkout of the release that founds the cluster.
 //
 //	make KIND OUT.zip PROGRAM [NEXT_PROGRAM]
 package main

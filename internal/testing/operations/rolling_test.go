@@ -205,7 +205,7 @@ func (r *rollout) refusesOldRelease(n *local.Node, what string, emptied bool) {
 		r.t.Fatalf("%s goes on running the earlier release", n.Name)
 	}
 	log, err := os.ReadFile(n.LogFile)
-	check(r.t, errors.Join(err, contains(string(log), what+" is at version 7", "run release "+nextRelease)))
+	check(r.t, errors.Join(err, contains(string(log), what+" is at version 8", "run release "+nextRelease)))
 	if n.Err() == nil || regexp.MustCompile("garbled|damaged").Match(log) {
 		r.t.Fatalf("%s ended with %v:\n%s", n.Name, n.Err(), log)
 	}
@@ -239,7 +239,7 @@ func TestRollingUpgrade(t *testing.T) {
 	all := r.Nodes()
 	for i, n := range all {
 		if i > 0 {
-			fails(t, r.command("upgrade", "finish"), "stays at version 6", strings.NewReplacer("server-", "server ", "storage-", "storage node ",
+			fails(t, r.command("upgrade", "finish"), "stays at version 7", strings.NewReplacer("server-", "server ", "storage-", "storage node ",
 				"gateway-1", "gateway "+n.Door, "gateway-2", "gateway "+n.Door).Replace(n.Name)+" runs release")
 		}
 		r.follow(eachNode, n, next)
@@ -249,10 +249,10 @@ func TestRollingUpgrade(t *testing.T) {
 		if i == 1 { // the servers differ, and each release reads what the other wrote
 			r.leadFrom(all[0])
 			r.operate(next, earlier)
-			r.compare(6)
+			r.compare(7)
 			r.leadFrom(all[2])
 			r.operate(next, earlier)
-			r.compare(6)
+			r.compare(7)
 			r.leadFrom(all[0])
 			r.refill(all[2])
 			r.follow(eachNode, all[0], "")
@@ -263,7 +263,7 @@ func TestRollingUpgrade(t *testing.T) {
 		}
 	}
 	r.operate(earlier, next)
-	r.compare(6)
+	r.compare(7)
 	succeeds(t, r.run(earlier, "restore", "--check", filepath.Join(r.archive, "..", "backups")))
 	for _, n := range []*local.Node{r.leader(), r.Storage[0], r.Gateways[0]} { // it is still not too late
 		r.follow(eachNode, n, "")
@@ -276,19 +276,19 @@ func TestRollingUpgrade(t *testing.T) {
 	check(t, r.Storage[1].Start(deadline(t)))
 	r.settle("kill " + r.Storage[1].Name)
 
-	check(t, contains(r.follow(atEnd, nil, ""), "Cluster version 6. Every node supports a higher one", "Release "+nextRelease+", for versions up to 7: server 1",
-		"storage node 103", "gateway "+r.Gateways[1].Door, "now at version 7"))
+	check(t, contains(r.follow(atEnd, nil, ""), "Cluster version 7. Every node supports a higher one", "Release "+nextRelease+", for versions up to 8: server 1",
+		"storage node 103", "gateway "+r.Gateways[1].Door, "now at version 8"))
 	r.kill(r.leader())
-	check(t, contains(succeeds(t, r.command("upgrade", "finish")), "already at version 7"))
-	if err := r.admin.RaiseVersion(deadline(t), 6); !errors.Is(err, driftproof.ErrInvalid) {
+	check(t, contains(succeeds(t, r.command("upgrade", "finish")), "already at version 8"))
+	if err := r.admin.RaiseVersion(deadline(t), 7); !errors.Is(err, driftproof.ErrInvalid) {
 		t.Errorf("lowering the version gave %v", err)
 	}
 	r.operate(next, earlier)
-	r.compare(7)
+	r.compare(8)
 	succeeds(t, r.run(next, "restore", "--check", filepath.Join(r.archive, "..", "backups")))
 	r.refill(r.Servers[0])
 	for _, n := range []*local.Node{r.Servers[1], r.Storage[2]} {
-		eventually(t, func() error { return contains(only(t, n.Dir, "driftproof.*"), "driftproof.v7") })
+		eventually(t, func() error { return contains(only(t, n.Dir, "driftproof.*"), "driftproof.v8") })
 		r.refusesOldRelease(n, "the data folder "+n.Dir, false)
 		r.refusesOldRelease(n, "the cluster", true)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // earlierCommit is that of the release from which the upgrade is rolling.
-const earlierCommit = "daddc1d4"
+const earlierCommit = "93bd355b"
 
 // Earlier returns the path of that release's own program. It needs the repository's history.
 func Earlier(t *testing.T) string {

@@ -3,14 +3,14 @@ In the control it has gone back before."""
 
 from cluster import *
 
-c = Cluster(program=release("daddc1d4"))
+c = Cluster(program=release("93bd355b"))
 c.upgrade()
 back, slow = [i for i in c.servers if i != c.leader()]
 
 
 def go_back():
     c.kill(back)
-    c.start(back, binary=release("daddc1d4"))
+    c.start(back, binary=release("93bd355b"))
 
 
 if CONTROL:
