@@ -18,9 +18,9 @@ import (
 // recordedAtOnce bounds how long a new run waits for the folder.
 const recordedAtOnce = 4096
 
-// mayRecord reports whether the node can take a committed run in that way. An earlier release takes an empty index for a damaged one.
+// mayRecord reports whether the node can take a committed run in that way.
 func (s *set) mayRecord(r catalog.Run) bool {
-	return r.Events > 0 && len(s.catalog.Runs().Overlap(r.After, r.Through)) == 0 && !s.catalog.WasLost(r.Info) && s.node.atVersion7()
+	return r.Events > 0 && len(s.catalog.Runs().Overlap(r.After, r.Through)) == 0 && !s.catalog.WasLost(r.Info)
 }
 
 // comingFromLedger returns the end of the old archived runs while the node has yet to record them, and otherwise 0. It records the oldest first.

@@ -16,7 +16,7 @@ const patchesFor = 6 * roundLasts
 var errAwaitsPatches = errors.New("earlier patches have yet to take their runs' places")
 
 func (r round) isToPatch(in catalog.Run) bool {
-	return in.Archived && in.Bytes > r.cfg.SmallGroup && r.node.atVersion7() && r.archiver.MayPatch(in.Info)
+	return in.Archived && in.Bytes > r.cfg.SmallGroup && r.archiver.MayPatch(in.Info)
 }
 
 // patchOrShrink returns the run that is to take the place of a claimed one.

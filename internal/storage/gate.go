@@ -82,7 +82,7 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 // evictIndex empties the index of an archived run, once two copies in the archive have read back sound.
 func (s *set) evictIndex(ctx context.Context, r catalog.Run) error {
 	err := s.archiver.KeepIndexTwice(ctx, r.Info)
-	if err = cmp.Or(err, s.allow(func(l *layout) bool { return r.Through <= l.chain.Sealed && s.node.atVersion7() })); err != nil {
+	if err = cmp.Or(err, s.allow(func(l *layout) bool { return r.Through <= l.chain.Sealed })); err != nil {
 		return err
 	}
 	return s.catalog.Evict(r)

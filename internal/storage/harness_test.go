@@ -50,8 +50,6 @@ type voter struct {
 	places   *pb.ArchivePlaces
 	// earlier keeps the archive from being attached, as at version 4.
 	earlier bool
-	// version is the cluster's when a node is added, or 0 for the newest.
-	version uint8
 	erasure *pb.ErasureState
 	// These are of the latest recovery. A node whose folder is of an earlier epoch enters this one at a poll.
 	epochs     epoch.Chain
@@ -109,7 +107,7 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 	must(v.t, err)
 	n := &node{voter: v, fs: fs, options: options, member: &pb.SetMember{Id: uint64(len(v.nodes) + 1), PeerAddr: l.Addr().String()}}
 	n.net = transport.New(transport.Config{Cluster: "test", Self: n.member.GetId(), SelfAddr: n.member.GetPeerAddr()})
-	must(v.t, n.net.Versions().Learn(cmp.Or(v.version, version.Newest), ""))
+	must(v.t, n.net.Versions().Learn(version.Newest, ""))
 	n.remote, v.nodes, v.members = Dial(n.net, clock.System{}, n.member), append(v.nodes, n), append(v.members, n)
 	n.open()
 	n.net.Serve(l)

@@ -15,7 +15,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/priority"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A node keeps the indexes of its newest archived runs, as many as fit its cache. Most reads are of those, and a read of an older
@@ -33,10 +32,6 @@ const (
 	// leastFileBytes is what the smallest file takes on a disk.
 	leastFileBytes = 4 << 10
 )
-
-func (n *Node) atVersion7() bool {
-	return n.cfg.Net != nil && n.cfg.Net.Versions().Current() >= version.V7
-}
 
 // readObjectsWithin lets jobs read the indexes that are only in the archive, until a context ends.
 func (s *set) readObjectsWithin(ctx context.Context) {
@@ -109,7 +104,7 @@ func (c *indexCache) fit(ctx context.Context) (failure error) {
 	c.node.mu.RLock()
 	share := max(c.cfg.IndexCache/int64(max(len(c.node.sets), 1)), 1)
 	c.node.mu.RUnlock()
-	if err := c.look(); err != nil || c.fitted == share || !c.node.atVersion7() {
+	if err := c.look(); err != nil || c.fitted == share {
 		return err
 	}
 	// An archive of an earlier release takes days to get its locators. Until then lookups need the indexes, for which the disk has had room.

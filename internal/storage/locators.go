@@ -31,7 +31,7 @@ func (v locatedSet) Leads() bool {
 
 func (v locatedSet) Runs() catalog.Runs            { return v.s.runs() }
 func (v locatedSet) HasIndex(r catalog.Run) bool   { return v.s.catalog.HasIndex(r) }
-func (v locatedSet) Enabled() bool                 { return v.s.node.atVersion7() && v.s.node.archive.Known() != nil }
+func (v locatedSet) Enabled() bool                 { return v.s.node.archive.Known() != nil }
 func (v locatedSet) MayIndex(r run.Info) bool      { return v.store.MayIndex(r) }
 func (v locatedSet) Scratch() (run.Scratch, error) { return v.s.scratchLeaving(Reserve)() }
 

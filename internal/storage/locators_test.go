@@ -17,7 +17,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // hookedBucket counts the reads of runs, and lets a test delay requests.
@@ -263,26 +262,6 @@ func TestAnErasureTakesASubjectOutOfTheLocators(t *testing.T) {
 		}
 		o.checkAll()
 	}
-}
-
-func TestNoLocatorIsWrittenAndNoIndexEvictedBeforeVersion7(t *testing.T) {
-	t.Parallel()
-	v, objects, r := newVoter(t, withParcels(newHistory(5, 30), 50)), newMem(9), new(record)
-	options := withBucket(archive.Folder{FS: objects})
-	options.IndexCache, options.Locators, v.version = 1, locator.Options{LeafRuns: 2, ListEvery: 30 * time.Millisecond}, version.V6
-	n := v.add(newMem(1), options)
-	v.history.grow(600)
-	n.settle()
-	must(t, n.tryArchive(r, true))
-	time.Sleep(cacheEvery * 3 / 2)
-	o := &oldSet{node: n, list: options.Bucket.List}
-	if files := o.locatorFiles(""); len(files) > 0 || n.countRuns(n.isCached) != n.countRuns(isArchived) {
-		t.Fatalf("at version 6 there are the locators %v, and %d indexes of %d", files, n.countRuns(n.isCached), n.countRuns(isArchived))
-	}
-	must(t, n.net.Versions().Learn(version.V7, ""))
-	o.awaitLocators()
-	n.until("the indexes are evicted", func() bool { return n.countRuns(n.isCached) == 0 })
-	o.checkAll()
 }
 
 func TestTheCacheKeepsTheNewestIndexesAndTheLastOfALostObject(t *testing.T) {

@@ -15,12 +15,12 @@ import (
 type carriedNames map[uint32][]string
 
 // shorten returns an update that says the same to the other end. It does not change the one that it is given.
-func (c carriedNames) shorten(u *pb.LedgerUpdate, may bool) *pb.LedgerUpdate {
+func (c carriedNames) shorten(u *pb.LedgerUpdate) *pb.LedgerUpdate {
 	if u.GetState() == nil {
 		return u
 	}
 	before, names := c[u.GetSet()], u.GetState().GetArchived()
-	if c[u.GetSet()] = names; !may || len(before) == 0 {
+	if c[u.GetSet()] = names; len(before) == 0 {
 		return u
 	}
 	short := shallowCopy(u, "")

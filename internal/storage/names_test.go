@@ -17,21 +17,20 @@ func TestAConnectionCarriesOnlyTheNamesThatHaveChanged(t *testing.T) {
 	}
 	sender, receiver := carriedNames{}, carriedNames{}
 	for i, c := range []struct {
-		set        uint32
-		names      []string
-		may, whole bool
+		set   uint32
+		names []string
+		whole bool
 	}{
-		{1, year[:59_000], true, true},
-		{1, year[:59_000], true, false},
-		{2, year[:1000], true, true},
-		{1, year[3:59_002], true, false},
-		{1, year[3:59_003], false, true},
-		{1, slices.Concat(year[3:100], year[102:59_004]), true, false},
-		{1, nil, true, false},
+		{1, year[:59_000], true},
+		{1, year[:59_000], false},
+		{2, year[:1000], true},
+		{1, year[3:59_002], false},
+		{1, slices.Concat(year[3:100], year[102:59_004]), false},
+		{1, nil, false},
 	} {
 		u := &pb.LedgerUpdate{Set: c.set, Through: 9, State: &pb.SetState{Sealed: 7, Archived: c.names}}
 		want, got := proto.CloneOf(u), new(pb.LedgerUpdate)
-		sent, err := proto.Marshal(sender.shorten(u, c.may))
+		sent, err := proto.Marshal(sender.shorten(u))
 		must(t, err)
 		must(t, proto.Unmarshal(sent, got))
 		must(t, receiver.restore(got))

@@ -22,7 +22,6 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/turns"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // updateBacklog bytes of updates may wait for one node. It is far more than a whole ledger.
@@ -78,7 +77,7 @@ func (r *Remote) UpdateLedger(u *pb.LedgerUpdate) bool {
 	}
 	r.started[u.GetSet()] = true
 	r.progress.Sent.Add(1)
-	r.out.SendCall(typeUpdate, r.progress.Sent.Load(), r.carried.shorten(u, r.client.Net.Versions().Current() >= version.V7))
+	r.out.SendCall(typeUpdate, r.progress.Sent.Load(), r.carried.shorten(u))
 	return true
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // storing takes a queue's bundles to the leader. Those of set 0 go whole, since the Raft log stores them on the servers in
@@ -42,7 +41,7 @@ func (s *storing) pack(b *bundle) {
 // packsTightly is true of a door in a zone. Its bundles cross between zones two or three times, and those bytes cost far more than
 // the CPU that saves them. In one zone it would only slow the door. See journal/disk-and-collector.md.
 func packsTightly(net *transport.Network) bool {
-	return net != nil && net.Zone() != "" && net.Versions().Current() >= version.V7
+	return net != nil && net.Zone() != ""
 }
 
 // send is false if the door has learned of an erasure since the bundle was opened. It judges that under the pipeline's

@@ -16,7 +16,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -103,10 +102,7 @@ func (l *link) onBeat() {
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load()}
-	if u.cfg.Net.Versions().Current() >= version.V7 {
-		probe.Overloaded, probe.Full = u.Overloaded(), u.Full()
-	}
+	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load(), Overloaded: u.Overloaded(), Full: u.Full()}
 	if l.bundlesSilent.Load() <= quietBeats {
 		probe.LastTrip = time.Duration(l.lastTrip.Load())
 	}

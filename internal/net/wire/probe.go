@@ -63,7 +63,7 @@ type LinkProbe struct {
 	LastTrip time.Duration
 	// Load is how many bytes of appends the door takes a second.
 	Load uint64
-	// Overloaded, from version 7, says that the door has a queue because of its load. It is coded in the top bit of Load.
+	// Overloaded says that the door has a queue because of its load. It is coded in the top bit of Load.
 	Overloaded bool
 	// Full, from version 7, says that renewals fill the door, and in an answer that they fill any door. It is the next bit.
 	Full bool
