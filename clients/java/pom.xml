@@ -5,7 +5,7 @@
 
   <groupId>io.github.driftproof</groupId>
   <artifactId>driftproof</artifactId>
-  <version>0.7.1</version>
+  <version>0.8.0</version>
   <name>Driftproof</name>
   <description>The client of Driftproof, which grants fenced leases on shards and numbers their events</description>
   <licenses>

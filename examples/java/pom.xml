@@ -16,7 +16,7 @@
     <dependency>
       <groupId>io.github.driftproof</groupId>
       <artifactId>driftproof</artifactId>
-      <version>0.7.1</version>
+      <version>0.8.0</version>
     </dependency>
   </dependencies>
 

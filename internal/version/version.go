@@ -4,12 +4,12 @@ package version
 import "runtime/debug"
 
 // number is this release's. The client packages and the changelog repeat it.
-const number = "0.7.1"
+const number = "0.8.0"
 
 // release is set by the release script, with -ldflags -X.
 var release string
 
-// String returns the release's name. Any other build from a clone has its commit too, as in 0.7.1+72a1eb5d.
+// String returns the release's name. Any other build from a clone has its commit too, as in 0.8.0+72a1eb5d.
 func String() string {
 	if release != "" {
 		return release

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -28,7 +27,6 @@ func (a Call) TryRule(rule *pb.RetentionRule) (*pb.Response, error) {
 		if t.old, err = m.RuleReplacedBy(a.key, rule); t.old != nil { // to remove none changes nothing
 			t.rule = m.RuleInEffect(rule)
 		}
-		t.rule, t.old = m.AsUpgraded(t.rule), m.AsUpgraded(t.old)
 		return err
 	}); err != nil {
 		return nil, err
@@ -109,19 +107,6 @@ func (t *ruleTrial) judgeSnapshots() error {
 			found, t.would = true, append(t.would, fmt.Sprintf("%q has a worker's latest snapshot, which a strict rule does not spare", stream))
 		}
 	})
-}
-
-// CheckUpgrade fails if finishing the upgrade would make a rule strict that now spares a worker's latest snapshot.
-func CheckUpgrade(view Viewer) error {
-	var refusal error
-	err := eachSnapshot(view, func(m *state.Machine, stream, _ string, _ inbox.Cursor) {
-		id, _ := m.Lookup(stream)
-		if rule := m.Retention(id); refusal == nil && !rule.GetStrict() && m.AsUpgraded(rule).GetStrict() {
-			refusal = pb.Errorf(pb.Code_CODE_REFUSED, "%q has a worker's latest snapshot, and the upgrade would let the age limit of the rule %q delete it: "+
-				"set that rule with only `--max-bytes 1000TiB`, which keeps wider rules off its streams, then finish the upgrade, and set it as it was", stream, rule.GetName())
-		}
-	})
-	return cmp.Or(err, refusal)
 }
 
 // lagOf returns how far behind a group may be.

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/authority/controller"
-	"github.com/driftproof/driftproof/internal/authority/query"
-	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -58,9 +56,6 @@ func (a asked) raiseVersion(stamp uint64, to uint32) error {
 			return nil
 		case to < now:
 			return pb.Errorf(pb.Code_CODE_INVALID, "the cluster is at version %d, and cannot go back to %d", now, to)
-		}
-		if err := query.CheckUpgrade(func(f func(*state.Machine) error) (uint64, error) { return a.viewAs(s, f) }); err != nil {
-			return err
 		}
 		programs, err := a.controller.Identify(ctx, s)
 		if err != nil {

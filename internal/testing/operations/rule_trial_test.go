@@ -15,18 +15,14 @@ import (
 // withHandledInbox starts a cluster whose pool "p" has handled all 30 events of the inbox "in".
 func withHandledInbox(t *testing.T) (cluster, *driftproof.Client) {
 	c := start(t, local.Config{Servers: 1, Secure: true})
-	return c, c.withInboxHandledThrough(30)
-}
-
-func (c cluster) withInboxHandledThrough(last int) *driftproof.Client {
-	t, client := c.t, c.client()
+	client := c.client()
 	check(t, client.Admin().PutInbox(deadline(t), driftproof.Inbox{Name: "in", Partitions: 1}))
 	check(t, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "p", Shards: 2, Partitions: 1, StartPaused: true}))
 	publish := c.command("publish", "in", "--subject", "parcel")
 	publish.Stdin = strings.NewReader(strings.Repeat("scan\n", 30))
 	succeeds(t, publish)
-	handleThrough(t, client, "p", last)
-	return client
+	handleThrough(t, client, "p", 30)
+	return c, client
 }
 
 func handleThrough(t *testing.T, client *driftproof.Client, pool string, last int) {
