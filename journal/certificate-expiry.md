@@ -37,6 +37,26 @@ After a renewal the node's time is at least the new certificate's start, which i
 That way out was shut at first if someone had renewed while the clocks were still wrong. A node judged new files at the agreed time, at which the certificate from the future was valid and the right one had expired, so it kept the
 former until a restart. It now also takes a certificate that is valid by its own clock while the old one is not.
 
+## Following corrected clocks
+
+Two of the choices above did not last. A step forward that is never believed [left corrected servers accepting an expired certificate](bugs/servers-whose-clocks-were-corrected-accept-an-expired-certificate.md), and a time that never goes back
+let a wrong clock do harm after it had been put right. The two had to change together, since believing steps would otherwise have made a lasting stop easier to reach.
+
+- **A step counts once it has lasted a minute.** Believing it at once is simpler, but a time daemon's brief mistake on most servers would then cut every connection.
+- **The agreed time goes back if most clocks are behind it.** Our first plan took the median of those that answer. With one server down, one clock that is behind would then have undone an expiry. So a silent server counts toward neither direction.
+- **A time that has cut a node off holds only as far as the node's own clock bears it out.** Otherwise no correction could reach the node. Beneath that lies a floor, which is the agreed time up to the first end among the certificates of the servers and storage nodes that it was connected to.
+  So an expired gateway stays refused by a node that restarts with a slow clock, as before.
+
+| Other floors | Why not |
+| --- | --- |
+| None | The saved time would protect no node whose clock is behind |
+| The end of the node's own certificate | A node that was enrolled later would refuse the older servers for good. It serves only where the floor's file is missing, after the upgrade |
+| One that follows the agreed time at twice the node's own rate | A new node would take a day to catch up with its certificate's start |
+| A time that has been in force for a few seconds with the majority still heard | A restart within those seconds forgets an expiry |
+
+What is given up is this: if the servers' own certificates have expired and most of their clocks are then put back, the cluster goes on. No node can tell that from the correction of clocks that were ahead.
+Two tests in `internal/server/expiry_test.go` demanded that it stay stopped, and now demand that it go on. They still demand that a restart alone undoes nothing.
+
 ## The status
 
 The leader must know when every node's certificate ends. A field in each kind of report would have changed three messages. It has the certificates of its connections, but those stayed open through a renewal, and would also have been closed

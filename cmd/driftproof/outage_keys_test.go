@@ -115,6 +115,11 @@ func TestServerThatLosesItsMajorityShowsItsHealthOnlyToOutageKeys(t *testing.T) 
 	if status, err := open.Admin().Status(ctx); err == nil {
 		t.Errorf("an open connection was shown the status: %v", status.Reasons)
 	}
+	ctx, cancel = context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if activity, err := open.Admin().HotShards(ctx); err == nil {
+		t.Errorf("an open connection was shown the activity: %v", activity)
+	}
 	admin.equal(metrics(key), false)
 	admin.equal(doors("unreachable"), false)
 

@@ -190,7 +190,7 @@ func (d *Door) onBeat() {
 func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
 	d.learnOwnSecret()
-	d.cfg.Net.RefuseExpired(d.upstream.View().ExpiredBefore())
+	d.cfg.Net.RefuseExpired(d.upstream.View().ServersTime())
 	if now%expireBeats == 0 {
 		d.expirePaths(now)
 	}

@@ -56,7 +56,7 @@ func (d *Door) spreadRevoke(id uint64) (unaware []uint64) {
 		for {
 			if _, err := d.askServer(ctx, server, ask); pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED {
 				return true
-			} else if clock.Sleep(ctx, d.cfg.Clock, revokeRetry) != nil {
+			} else if clock.Sleep(ctx, clock.Steady(d.cfg.Clock), revokeRetry) != nil {
 				return false
 			}
 		}
@@ -82,7 +82,7 @@ func (d *Door) spreadTrim(key *pb.Key, shard string) {
 
 // eachServer runs f for all members at once, and returns those for which it gave false.
 func (d *Door) eachServer(limit time.Duration, f func(ctx context.Context, server uint64) bool) (failed []uint64) {
-	ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, limit)
+	ctx, cancel := clock.WithTimeout(d.ctx, clock.Steady(d.cfg.Clock), limit)
 	defer cancel()
 	members := d.upstream.View().Members
 	failed = make([]uint64, len(members))

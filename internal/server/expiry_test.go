@@ -160,15 +160,7 @@ func TestServersSoonSayThatTheirClocksHaveBeenPutBack(t *testing.T) {
 	c.await("the server with the right clock refuses", func() bool { return c.dialFirst(time.Hour) != nil })
 	time.Sleep(3 * time.Second) // a cluster that has just started has other news to announce
 	ahead.by.Store(0)
-	if time.Sleep(3 * time.Second); c.dialFirst(time.Hour) == nil {
-		t.Fatal("the agreed time has gone back")
-	}
-	c.await("it agrees on the right time under a new certificate", func() bool {
-		if c.tls[0].Agreed().After(time.Now()) {
-			c.renew(0, year)
-		}
-		return time.Since(c.tls[0].Agreed()).Abs() < time.Hour
-	})
+	c.await("it agrees on the right time", func() bool { return time.Since(c.tls[0].Agreed()).Abs() < time.Hour })
 	c.check(c.dialFirst(time.Hour))
 }
 
@@ -194,16 +186,38 @@ func TestAClusterStopsOnceItsCertificatesHaveExpiredUntilTheyAreRenewed(t *testi
 	c := startWithClocks(t, wrongBy(0), ahead, ahead)
 	c.awaitStatus("^down.*most servers' clocks have reached.*cert renew")
 	c.stop()
-	ahead.by.Store(0)
 	for i := range c.clocks {
 		c.start(i)
 	}
-	if c.dialFirst(2*year) == nil {
-		t.Error("a restart with earlier clocks has undone the expiry")
+	network := c.gateway(2 * year)
+	defer network.Close()
+	if _, err := network.Dial(c.Context(), c.Servers[1].Member(), transport.Bundles); err == nil {
+		t.Error("a restart has undone the expiry")
 	}
 	c.awaitStatus("^down.*most servers' clocks have reached.*cert renew")
 	for i := range c.clocks {
-		c.renew(i, 2*year)
+		c.renew(i, 5*year)
 	}
 	c.awaitStatus("^healthy")
+}
+
+func TestAClusterThatWrongClocksHaveStoppedGoesOnOnceTheyAreRight(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ahead := wrongBy(3 * year)
+			c := startWithClocks(t, wrongBy(0), ahead, ahead)
+			c.awaitStatus("^down.*most servers' clocks have reached")
+			if restart {
+				c.stop()
+			}
+			ahead.by.Store(0)
+			for i := 0; restart && i < len(c.clocks); i++ {
+				c.start(i)
+			}
+			c.awaitStatus("^healthy")
+			c.check(c.dialFirst(time.Hour))
+		})
+	}
 }

@@ -49,15 +49,15 @@ func (r *Replica) keepBars() {
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
 	if before := r.cfg.Net.ExpiredBefore(); before != 0 {
 		r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, tellTimeEvery, r.announce) })
-		r.tasks.Go(func() { r.tellOfStepsBack(before) })
+		r.tasks.Go(func() { r.tellOfSteps(before) })
 	}
 }
 
-// tellOfStepsBack announces a clock that has been put back, since nodes may be refusing valid certificates for what it said.
-func (r *Replica) tellOfStepsBack(last int64) {
+// tellOfSteps announces a clock that has been corrected, since nodes judge certificates by what it said.
+func (r *Replica) tellOfSteps(last int64) {
 	clock.Every(r.ctx, r.cfg.Clock, time.Second, func() {
 		before := r.cfg.Net.ExpiredBefore()
-		if before < last {
+		if before < last || before > last+int64(tellTimeEvery.Seconds()) {
 			r.announce()
 		}
 		last = before

@@ -165,6 +165,9 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 	case *pb.Request_Incarnation:
 		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.vouches.stamp()}}}, nil
 	case *pb.Request_Activity:
+		if err := a.confirmKey(pb.Code_CODE_UNAVAILABLE, false); err != nil {
+			return nil, err
+		}
 		return nil, call.SendLarge(id, a.activity)
 	case *pb.Request_CheckAdmin:
 		return a.checkKey(req.GetCheckAdmin().GetToRead())

@@ -3,6 +3,7 @@ package upstream
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -56,22 +57,24 @@ func (v View) HasLeft(server uint64) bool {
 	return slices.ContainsFunc(v.Links, func(l LinkView) bool { return l.Server == server && l.Left })
 }
 
-// ExpiredBefore returns the latest time that most of the voters say has passed, or 0 if too few have said.
-func (v View) ExpiredBefore() int64 {
+// ServersTime returns what most of the voters say of the time. One that is not heard counts toward neither bound.
+func (v View) ServersTime() security.ServersTime {
 	var times []int64
+	voters := 0
 	for _, m := range v.Members {
 		if m.GetLearner() {
 			continue
 		}
-		times = append(times, 0)
-		if i := slices.IndexFunc(v.Links, func(l LinkView) bool { return l.Server == m.GetId() }); i >= 0 {
-			times[len(times)-1] = v.Links[i].Topology.GetExpiredBefore()
+		voters++
+		if i := slices.IndexFunc(v.Links, func(l LinkView) bool { return l.Server == m.GetId() }); i >= 0 && v.Links[i].Topology.GetExpiredBefore() != 0 {
+			times = append(times, v.Links[i].Topology.GetExpiredBefore())
 		}
 	}
-	if slices.Sort(times); len(times) == 0 || v.Term == 0 { // until a leader has spoken, the members are only the config's
-		return 0
+	most := voters/2 + 1
+	if slices.Sort(times); len(times) < most || v.Term == 0 { // until a leader has spoken, the members are only the config's
+		return security.ServersTime{}
 	}
-	return times[(len(times)-1)/2]
+	return security.ServersTime{AtLeast: times[len(times)-most], AtMost: times[most-1]}
 }
 
 // DiskFull reports whether the servers have too little disk space to take appends.

@@ -26,9 +26,7 @@ type Node struct {
 	files Files
 	self  Identity
 	clock clock.Clock
-	// The wall and boot clocks when the node started; see checkTimes.
-	startWall time.Time
-	startBoot clock.Instant
+	wall  *steppedWall
 
 	current atomic.Pointer[credentials]
 
@@ -54,7 +52,7 @@ const (
 
 // Load reads a node's files, and checks that they belong together and name self.
 func Load(files Files, self Identity, c clock.Clock) (*Node, error) {
-	n := &Node{files: files, self: self, clock: c, startWall: c.Wall(), startBoot: c.Boot()}
+	n := &Node{files: files, self: self, clock: c, wall: newSteppedWall(c)}
 	if _, err := n.Reload(); err != nil {
 		return nil, err
 	}
@@ -117,7 +115,7 @@ func (n *Node) Reload() (changed bool, err error) {
 	}
 	old := n.current.Load()
 	if old != nil && next.trustsAllOf(old) {
-		// The clock may be behind. But the agreed time may be wrong too, and only a new certificate ends it.
+		// The clock may be behind. But the agreed time may be wrong too.
 		now := slices.MaxFunc([]time.Time{wall, n.Agreed()}, time.Time.Compare)
 		if old.checkAsClient(wall) != nil && next.checkAsClient(wall) == nil {
 			now = wall
@@ -160,6 +158,7 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 	go clock.Every(ctx, n.clock, warnEvery, func() { n.warnOfExpiry(log) })
 	var logged string
 	clock.Every(ctx, n.clock, reloadEvery, func() {
+		n.wall.read() // to notice a step
 		changed, err := n.Reload()
 		switch {
 		case err == nil:
@@ -231,18 +230,21 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 		}
 		return nil
 	}
-	if agreed := creds.agreed.get(); agreed.After(chain[0].NotAfter) || agreed.After(creds.expires) {
+	if agreed := n.Agreed(); agreed.After(chain[0].NotAfter) || agreed.After(creds.expires) {
 		return fmt.Errorf("%w; %s", err, adviceAt(agreed))
 	}
 	return err
 }
 
-// longestPath returns the chain's longest-lived path to a root, among those that are valid at one of the times. There must be one.
+// longestPath returns the chain's longest-lived path to a root, among those that are valid at one of the times, or else its first certificate.
 func longestPath(chain []*x509.Certificate, roots *x509.CertPool, times ...time.Time) []*x509.Certificate {
 	var all [][]*x509.Certificate
 	for _, at := range times {
 		_, paths, _ := verifyChain(chain, roots, at)
 		all = append(all, paths...)
+	}
+	if len(all) == 0 {
+		return chain[:1]
 	}
 	return slices.MaxFunc(all, func(a, b []*x509.Certificate) int { return End(a).Compare(End(b)) })
 }

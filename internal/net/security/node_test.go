@@ -51,6 +51,11 @@ func start(t *testing.T, ca *Authority, id Identity, issued, wall time.Duration)
 	return n
 }
 
+// hear has most servers say that it is epoch+at. Their certificates end with the node's own.
+func (n testNode) hear(at time.Duration) {
+	n.Hear(ServersTime{epoch.Add(at).Unix(), epoch.Add(at).Unix()}, n.Expires())
+}
+
 // accepts reports why the server refuses the client's certificate. The client checks nothing.
 func accepts(server, client testNode) error {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -91,7 +96,8 @@ func TestWrongWallClock(t *testing.T) {
 		{"started far ahead", 0, 0, 50 * year, 0, true},
 		{"started far back", 0, month, -50 * year, 0, true},
 		{"stepped ahead, past the peer's earlier end", 6 * month, 0, 7 * month, year, true},
-		{"started ahead, past the peer's earlier end", 6 * month, 0, 50 * year, 0, false},
+		{"started ahead, past the peer's earlier end", 6 * month, 0, 50 * year, 0, true},
+		{"started ahead, the peer expired before ours began", 2 * year, 0, 50 * year, 0, false},
 		{"true clock, the peer has expired", 6 * month, 0, 13 * month, 0, false},
 		{"stepped back, the peer expired before ours began", 2 * year, 0, 2 * year, -18 * month, false},
 		{"started back, the peer expired before ours began", 2 * year, 0, month, 0, false},
@@ -144,7 +150,7 @@ func TestAnExpiredCertificateDoesNotReplaceAGoodOne(t *testing.T) {
 func TestANewCertificateWaitsUntilItHasBegun(t *testing.T) {
 	for name, begin := range map[string]func(testNode){
 		"by its own clock": func(n testNode) { n.clock.StepWall(year / 2) },
-		"for most servers": func(n testNode) { n.RefuseExpired(epoch.Add(year / 2).Unix()) },
+		"for most servers": func(n testNode) { n.hear(year / 2) },
 	} {
 		ca := must(NewAuthority(t.TempDir(), "c", epoch))
 		n := start(t, ca, one, 0, 0)
@@ -163,7 +169,7 @@ func TestANewCertificateWaitsUntilItHasBegun(t *testing.T) {
 func TestARenewalEndsAWrongTimeAtWhichTheOldCertificateIsValid(t *testing.T) {
 	ca := must(NewAuthority(t.TempDir(), "c", epoch))
 	n := start(t, ca, one, 3*year, 0)
-	n.RefuseExpired(epoch.Add(3 * year).Unix())
+	n.hear(3 * year)
 	check(t, ca.Renew(n.dir, epoch, year))
 	if _, err := n.Reload(); err != nil || n.Agreed().After(epoch) {
 		t.Errorf("the reload gave %v, and the agreed time is %v", err, n.Agreed())
@@ -173,7 +179,7 @@ func TestARenewalEndsAWrongTimeAtWhichTheOldCertificateIsValid(t *testing.T) {
 func TestAClockThatIsBehindLoadsNoExpiredCertificate(t *testing.T) {
 	ca := must(NewAuthority(t.TempDir(), "c", epoch))
 	n := start(t, ca, one, 0, 0)
-	n.RefuseExpired(epoch.Add(year / 2).Unix())
+	n.hear(year / 2)
 	check(t, ca.Renew(n.dir, epoch, year/4))
 	if changed, err := n.Reload(); changed || err == nil {
 		t.Errorf("the reload gave %v, %v", changed, err)
@@ -183,11 +189,11 @@ func TestAClockThatIsBehindLoadsNoExpiredCertificate(t *testing.T) {
 func TestASavedTimeCountsOnlyWholeAndUnderItsCertificate(t *testing.T) {
 	ca := must(NewAuthority(t.TempDir(), "c", epoch))
 	n := start(t, ca, one, 0, 0)
-	n.RefuseExpired(epoch.Add(2 * year).Unix())
-	saved := n.SavedTime()
+	n.hear(2 * year)
+	saved, floor := n.SavedTimes()
 	restored := func(saved []byte) bool {
 		again := must(Load(n.files, one, n.clock))
-		again.RestoreTime(saved)
+		again.RestoreTimes(saved, floor)
 		return again.Agreed().After(epoch)
 	}
 	for i := range saved {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -124,8 +125,9 @@ type peer struct {
 	security.Identity
 	holder    uint64
 	chain     []*x509.Certificate
-	reloads   uint64 // the count from before the chain was checked
-	serial    uint64 // grows with each connection that is admitted
+	due, end  time.Time // of the certificates in it that are needed
+	reloads   uint64    // the count from before the chain was checked
+	serial    uint64    // grows with each connection that is admitted
 	remote    net.Addr
 	dialledUs bool
 }

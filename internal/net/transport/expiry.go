@@ -17,7 +17,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-const agreedTimeFile = "agreed-time"
+// timeFiles keep the two results of security.Node.SavedTimes.
+var timeFiles = [2]string{"agreed-time", "agreed-floor"}
 
 // ExpiredBefore is security.Node's in Unix seconds, or 0 without TLS.
 func (n *Network) ExpiredBefore() int64 {
@@ -27,19 +28,24 @@ func (n *Network) ExpiredBefore() int64 {
 	return n.config.TLS.ExpiredBefore().Unix()
 }
 
-// RefuseExpired takes the ExpiredBefore that most servers have reached, or 0. Call it each second. It closes the connections whose
-// certificates had ended by the call before, so that the other nodes hear the servers' clocks before they are cut off from them.
-func (n *Network) RefuseExpired(before int64) {
+// RefuseExpired takes the servers' time. Call it each second. It closes the connections whose certificates had ended
+// by the call before, so that the other nodes hear the servers' clocks before they are cut off from them.
+func (n *Network) RefuseExpired(told security.ServersTime) {
 	own := n.config.TLS
 	if own == nil {
 		return
 	}
-	agreed := own.Agreed()
-	if own.RefuseExpired(before) && own.Expired() != "" {
+	agreed, firstEnd, connected := own.Agreed(), own.Expires(), n.bars.connected()
+	for _, who := range connected {
+		if who.Server != 0 && who.end.Before(firstEnd) {
+			firstEnd = who.end
+		}
+	}
+	if own.Hear(told, firstEnd); own.Agreed().After(agreed) && own.Expired() != "" {
 		n.config.Logger.Error("this node " + own.Expired())
 	}
-	for conn, who := range n.bars.connected() {
-		if (agreed.After(security.End(who.chain)) || agreed.After(own.Expires())) && own.VerifyPeer(who.chain) != nil {
+	for conn, who := range connected {
+		if (agreed.After(who.end) || agreed.After(own.Expires())) && own.VerifyPeer(who.chain) != nil {
 			go conn.Close()
 		}
 	}
@@ -84,7 +90,7 @@ func (n *Network) ExpiringSoon() (reasons []string) {
 		if host, _, _ := net.SplitHostPort(who.remote.String()); who.Server == 0 {
 			name = "a gateway at " + host
 		}
-		note(name, security.Due(who.chain), security.End(who.chain))
+		note(name, who.due, who.end)
 	}
 	if len(names) == 0 {
 		return nil
@@ -99,21 +105,25 @@ func (n *Network) KeepAgreedTime(folder disk.FS) (stop func()) {
 	if own == nil {
 		return func() {}
 	}
-	kept, err := disk.ReadIfPresent(folder, agreedTimeFile)
-	if err != nil {
-		n.config.Logger.Warn("cannot read the time by which certificates have expired", "err", err)
+	var kept [2][]byte
+	for i, file := range timeFiles {
+		var err error
+		if kept[i], err = disk.ReadIfPresent(folder, file); err != nil {
+			n.config.Logger.Warn("cannot read the time by which certificates have expired", "err", err)
+		}
 	}
-	if own.RestoreTime(kept); own.Expired() != "" {
+	if own.RestoreTimes(kept[0], kept[1]); own.Expired() != "" {
 		n.config.Logger.Error("this node " + own.Expired())
 	}
 	save := func() {
-		latest := own.SavedTime()
-		if latest == nil || bytes.Equal(latest, kept) {
-			return
-		}
-		err := disk.WriteFile(folder, agreedTimeFile, latest)
-		if err == nil { // or else it is tried again
-			kept = latest
+		heard, floor := own.SavedTimes()
+		for i, latest := range slices.Backward([][]byte{heard, floor}) { // a time without its floor could outlast a correction
+			if latest == nil || bytes.Equal(latest, kept[i]) {
+				continue
+			} else if disk.WriteFile(folder, timeFiles[i], latest) != nil {
+				return // it is tried again
+			}
+			kept[i] = latest
 		}
 	}
 	ctx, cancel := context.WithCancel(n.ctx)

@@ -29,13 +29,15 @@ func TestANodeIsDueForRenewalOnlyByItsNewestConnection(t *testing.T) {
 	}
 	n := New(Config{Cluster: "c", Self: 1, TLS: load(security.Identity{Cluster: "c", Server: 1}, year)})
 	defer n.Close()
-	n.RefuseExpired(time.Now().Unix())
+	n.RefuseExpired(security.ServersTime{AtLeast: time.Now().Unix(), AtMost: time.Now().Unix()})
 	for _, left := range []time.Duration{time.Hour, year, time.Hour} {
 		id := security.Identity{Cluster: "c", Server: 2}
 		load(id, left)
 		cert, err := security.ReadCertificate(security.FilesIn(dir).Cert)
 		conn, _ := net.Pipe()
-		if err = errors.Join(err, n.bars.admit(conn, &peer{Identity: id, chain: []*x509.Certificate{cert}, remote: conn.RemoteAddr()})); err != nil {
+		who := &peer{Identity: id, chain: []*x509.Certificate{cert}, remote: conn.RemoteAddr()}
+		who.due, who.end = n.config.TLS.Span(who.chain)
+		if err = errors.Join(err, n.bars.admit(conn, who)); err != nil {
 			t.Fatal(err)
 		}
 		if reasons := n.ExpiringSoon(); (len(reasons) > 0) != (left < year) {

@@ -199,6 +199,7 @@ func (n *Network) secure(raw net.Conn, dialledUs bool) (net.Conn, *peer, error) 
 		return nil, nil, fmt.Errorf("TLS between nodes: %w", err)
 	}
 	who.holder = security.Holder(who.Identity, who.chain[0])
+	who.due, who.end = n.config.TLS.Span(who.chain)
 	return conn, who, nil
 }
 

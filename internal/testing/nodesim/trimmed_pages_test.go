@@ -62,3 +62,19 @@ func TestADoorWithAFrozenClockAnswersATrim(t *testing.T) {
 		})
 	})
 }
+
+// The door still takes the paused server for well, and asks it.
+func TestADoorWithAFrozenClockAnswersATrimBesideASilentServer(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers = 5 }, func(w *world, _ dice) {
+		leader, servers := w.leader(), w.cluster.serversNow()
+		frozen, silent := servers[leader.id%5], servers[(leader.id+1)%5]
+		c := w.cluster.connectTo(frozen)
+		_, err := w.acquire(w.cluster.connectTo(leader), probeShard, time.Minute).Append(nil, []byte("a"))
+		w.must(err, "appending")
+		w.locked(func() { frozen.process.setClock(0, 0); silent.process.pauses++ })
+		w.within("the trim", func() {
+			_, err := c.Admin().Trim(context.Background(), probeShard, 2)
+			w.must(err, "trimming")
+		})
+	})
+}
