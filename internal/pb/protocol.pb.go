@@ -2356,8 +2356,10 @@ type PackedEvents struct {
 	Refs     []*PayloadRef `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
 	Count    uint32        `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Names an early page at the server that sent it, or is 0 if that cannot confirm it.
-	EarlyId       uint64 `protobuf:"fixed64,5,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
-	Server        uint64 `protobuf:"varint,6,opt,name=server,proto3" json:"server,omitempty"`
+	EarlyId uint64 `protobuf:"fixed64,5,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
+	Server  uint64 `protobuf:"varint,6,opt,name=server,proto3" json:"server,omitempty"`
+	// In a feed, from cluster version 8: the epochs in which the events were stored.
+	Epochs        []*EpochStart `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2434,6 +2436,66 @@ func (x *PackedEvents) GetServer() uint64 {
 	return 0
 }
 
+func (x *PackedEvents) GetEpochs() []*EpochStart {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+// EpochStart gives the rank of an epoch, for the events of a page from one on. They count from 0.
+type EpochStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Event         uint32                 `protobuf:"varint,1,opt,name=event,proto3" json:"event,omitempty"`
+	Rank          uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochStart) Reset() {
+	*x = EpochStart{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochStart) ProtoMessage() {}
+
+func (x *EpochStart) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
+func (*EpochStart) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EpochStart) GetEvent() uint32 {
+	if x != nil {
+		return x.Event
+	}
+	return 0
+}
+
+func (x *EpochStart) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 // PayloadRef names a block of payloads that a storage node holds for a few seconds. Whoever has it may claim the block, once.
 type PayloadRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2445,7 +2507,7 @@ type PayloadRef struct {
 
 func (x *PayloadRef) Reset() {
 	*x = PayloadRef{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2519,7 @@ func (x *PayloadRef) String() string {
 func (*PayloadRef) ProtoMessage() {}
 
 func (x *PayloadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2532,7 @@ func (x *PayloadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadRef.ProtoReflect.Descriptor instead.
 func (*PayloadRef) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PayloadRef) GetNode() uint64 {
@@ -2507,7 +2569,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2581,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2594,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pass) GetTicket() []byte {
@@ -2587,7 +2649,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2661,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2674,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Commands) GetRequests() []*Request {
@@ -2632,7 +2694,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2706,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2719,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -2679,7 +2741,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2753,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2766,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthenticateRequest) GetHash() []byte {
@@ -2732,7 +2794,7 @@ type AdminCheck struct {
 
 func (x *AdminCheck) Reset() {
 	*x = AdminCheck{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2806,7 @@ func (x *AdminCheck) String() string {
 func (*AdminCheck) ProtoMessage() {}
 
 func (x *AdminCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2819,7 @@ func (x *AdminCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCheck.ProtoReflect.Descriptor instead.
 func (*AdminCheck) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminCheck) GetToRead() bool {
@@ -2790,7 +2852,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2864,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2877,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -2885,7 +2947,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2959,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2972,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -2959,7 +3021,7 @@ type LabelSurvey struct {
 
 func (x *LabelSurvey) Reset() {
 	*x = LabelSurvey{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3033,7 @@ func (x *LabelSurvey) String() string {
 func (*LabelSurvey) ProtoMessage() {}
 
 func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3046,7 @@ func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSurvey.ProtoReflect.Descriptor instead.
 func (*LabelSurvey) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LabelSurvey) GetAfter() uint64 {
@@ -3012,7 +3074,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3086,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3099,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -3060,7 +3122,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3134,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3147,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Placement) GetPreferred() []string {
@@ -3114,7 +3176,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3188,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3201,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -3166,7 +3228,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3240,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3253,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -3215,7 +3277,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3289,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3302,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -3277,7 +3339,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3351,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3364,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -3338,7 +3400,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3412,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3425,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -3398,7 +3460,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3472,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3485,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -3444,7 +3506,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3518,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3531,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyRequest) GetArchived() *AgeRange {
@@ -3489,7 +3551,7 @@ type AgeRange struct {
 
 func (x *AgeRange) Reset() {
 	*x = AgeRange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3563,7 @@ func (x *AgeRange) String() string {
 func (*AgeRange) ProtoMessage() {}
 
 func (x *AgeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3576,7 @@ func (x *AgeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgeRange.ProtoReflect.Descriptor instead.
 func (*AgeRange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AgeRange) GetYoungestMs() int64 {
@@ -3542,7 +3604,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3616,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3629,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -3605,7 +3667,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3679,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3692,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -3703,7 +3765,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3777,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3790,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -3772,7 +3834,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3846,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3859,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -3831,7 +3893,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3905,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3918,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -3940,7 +4002,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4014,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4027,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -4153,7 +4215,7 @@ type KeyRate struct {
 
 func (x *KeyRate) Reset() {
 	*x = KeyRate{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4227,7 @@ func (x *KeyRate) String() string {
 func (*KeyRate) ProtoMessage() {}
 
 func (x *KeyRate) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4240,7 @@ func (x *KeyRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRate.ProtoReflect.Descriptor instead.
 func (*KeyRate) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyRate) GetBinding() uint64 {
@@ -4210,7 +4272,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4284,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4297,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -4271,7 +4333,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4345,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4358,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -4326,7 +4388,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4400,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4413,7 @@ func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSurvey_Stretch.ProtoReflect.Descriptor instead.
 func (*LabelSurvey_Stretch) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16, 0}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LabelSurvey_Stretch) GetThrough() uint64 {
@@ -4392,7 +4454,7 @@ type Placement_Node struct {
 
 func (x *Placement_Node) Reset() {
 	*x = Placement_Node{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[38]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4466,7 @@ func (x *Placement_Node) String() string {
 func (*Placement_Node) ProtoMessage() {}
 
 func (x *Placement_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[38]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4479,7 @@ func (x *Placement_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement_Node.ProtoReflect.Descriptor instead.
 func (*Placement_Node) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18, 0}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Placement_Node) GetId() uint64 {
@@ -4639,14 +4701,19 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\adoubted\x18\f \x01(\x04R\adoubted\x12!\n" +
 	"\flast_publish\x18\r \x01(\x04R\vlastPublish\x12&\n" +
 	"\x0fsum_before_last\x18\x0e \x01(\x06R\rsumBeforeLast\x12*\n" +
-	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\"\xbe\x01\n" +
+	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\"\xf7\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
 	"\x04refs\x18\x03 \x03(\v2\x1f.driftproof.internal.PayloadRefR\x04refs\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x19\n" +
 	"\bearly_id\x18\x05 \x01(\x06R\aearlyId\x12\x16\n" +
-	"\x06server\x18\x06 \x01(\x04R\x06server\"8\n" +
+	"\x06server\x18\x06 \x01(\x04R\x06server\x127\n" +
+	"\x06epochs\x18\a \x03(\v2\x1f.driftproof.internal.EpochStartR\x06epochs\"6\n" +
+	"\n" +
+	"EpochStart\x12\x14\n" +
+	"\x05event\x18\x01 \x01(\rR\x05event\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\x04R\x04rank\"8\n" +
 	"\n" +
 	"PayloadRef\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
@@ -4815,7 +4882,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -4825,230 +4892,232 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*FindInboxRequest)(nil),       // 5: driftproof.internal.FindInboxRequest
 	(*Inbox)(nil),                  // 6: driftproof.internal.Inbox
 	(*PackedEvents)(nil),           // 7: driftproof.internal.PackedEvents
-	(*PayloadRef)(nil),             // 8: driftproof.internal.PayloadRef
-	(*Pass)(nil),                   // 9: driftproof.internal.Pass
-	(*Commands)(nil),               // 10: driftproof.internal.Commands
-	(*Responses)(nil),              // 11: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),    // 12: driftproof.internal.AuthenticateRequest
-	(*AdminCheck)(nil),             // 13: driftproof.internal.AdminCheck
-	(*KeyVerdict)(nil),             // 14: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),               // 15: driftproof.internal.TrimMany
-	(*LabelSurvey)(nil),            // 16: driftproof.internal.LabelSurvey
-	(*MemberTurn)(nil),             // 17: driftproof.internal.MemberTurn
-	(*Placement)(nil),              // 18: driftproof.internal.Placement
-	(*ClusterVersion)(nil),         // 19: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),     // 20: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                 // 21: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),            // 22: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),          // 23: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),             // 24: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),          // 25: driftproof.internal.VerifyRequest
-	(*AgeRange)(nil),               // 26: driftproof.internal.AgeRange
-	(*DigestRequest)(nil),          // 27: driftproof.internal.DigestRequest
-	(*Digest)(nil),                 // 28: driftproof.internal.Digest
-	(*CopyDigest)(nil),             // 29: driftproof.internal.CopyDigest
-	(*Genesis)(nil),                // 30: driftproof.internal.Genesis
-	(*LinkHello)(nil),              // 31: driftproof.internal.LinkHello
-	(*Topology)(nil),               // 32: driftproof.internal.Topology
-	(*KeyRate)(nil),                // 33: driftproof.internal.KeyRate
-	(*Membership)(nil),             // 34: driftproof.internal.Membership
-	(*Memberships)(nil),            // 35: driftproof.internal.Memberships
-	nil,                            // 36: driftproof.internal.Welcome.ZonesEntry
-	(*LabelSurvey_Stretch)(nil),    // 37: driftproof.internal.LabelSurvey.Stretch
-	(*Placement_Node)(nil),         // 38: driftproof.internal.Placement.Node
-	nil,                            // 39: driftproof.internal.Topology.ZonesEntry
-	(*Revocations)(nil),            // 40: driftproof.v1.Revocations
-	(*OpenSessionRequest)(nil),     // 41: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 42: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 43: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 44: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 45: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 46: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 47: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 48: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 49: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 50: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 51: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 52: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 53: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 54: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 55: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 56: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 57: driftproof.v1.RevokeKeyRequest
-	(*LimitKeyRequest)(nil),        // 58: driftproof.v1.LimitKeyRequest
-	(*StampRequest)(nil),           // 59: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 60: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 61: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 62: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 63: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 64: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 65: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 66: driftproof.internal.SplitGroup
-	(*History)(nil),                // 67: driftproof.internal.History
-	(*Halt)(nil),                   // 68: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 69: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 70: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 71: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 72: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 73: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 74: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 75: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 76: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 77: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 78: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 79: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 80: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 81: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 82: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 83: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 84: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 85: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 86: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 87: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 88: driftproof.v1.Member
-	(*CompareRequest)(nil),         // 89: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 90: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 91: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 92: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 93: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 94: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 95: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 96: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 97: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 98: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 99: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 100: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 101: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 102: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 103: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 104: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 105: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 106: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 107: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 108: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 109: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 110: driftproof.internal.Epoch
+	(*EpochStart)(nil),             // 8: driftproof.internal.EpochStart
+	(*PayloadRef)(nil),             // 9: driftproof.internal.PayloadRef
+	(*Pass)(nil),                   // 10: driftproof.internal.Pass
+	(*Commands)(nil),               // 11: driftproof.internal.Commands
+	(*Responses)(nil),              // 12: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),    // 13: driftproof.internal.AuthenticateRequest
+	(*AdminCheck)(nil),             // 14: driftproof.internal.AdminCheck
+	(*KeyVerdict)(nil),             // 15: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),               // 16: driftproof.internal.TrimMany
+	(*LabelSurvey)(nil),            // 17: driftproof.internal.LabelSurvey
+	(*MemberTurn)(nil),             // 18: driftproof.internal.MemberTurn
+	(*Placement)(nil),              // 19: driftproof.internal.Placement
+	(*ClusterVersion)(nil),         // 20: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),     // 21: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                 // 22: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),            // 23: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),          // 24: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),             // 25: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),          // 26: driftproof.internal.VerifyRequest
+	(*AgeRange)(nil),               // 27: driftproof.internal.AgeRange
+	(*DigestRequest)(nil),          // 28: driftproof.internal.DigestRequest
+	(*Digest)(nil),                 // 29: driftproof.internal.Digest
+	(*CopyDigest)(nil),             // 30: driftproof.internal.CopyDigest
+	(*Genesis)(nil),                // 31: driftproof.internal.Genesis
+	(*LinkHello)(nil),              // 32: driftproof.internal.LinkHello
+	(*Topology)(nil),               // 33: driftproof.internal.Topology
+	(*KeyRate)(nil),                // 34: driftproof.internal.KeyRate
+	(*Membership)(nil),             // 35: driftproof.internal.Membership
+	(*Memberships)(nil),            // 36: driftproof.internal.Memberships
+	nil,                            // 37: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 38: driftproof.internal.LabelSurvey.Stretch
+	(*Placement_Node)(nil),         // 39: driftproof.internal.Placement.Node
+	nil,                            // 40: driftproof.internal.Topology.ZonesEntry
+	(*Revocations)(nil),            // 41: driftproof.v1.Revocations
+	(*OpenSessionRequest)(nil),     // 42: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 43: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 44: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 45: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 46: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 47: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 48: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 49: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 50: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 51: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 52: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 53: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 54: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 55: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 56: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 57: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 58: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 59: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 60: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 61: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 62: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 63: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 64: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 65: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 66: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 67: driftproof.internal.SplitGroup
+	(*History)(nil),                // 68: driftproof.internal.History
+	(*Halt)(nil),                   // 69: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 70: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 71: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 72: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 73: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 74: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 75: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 76: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 77: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 78: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 79: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 80: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 81: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 82: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 83: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 84: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 85: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 86: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 87: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 88: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 89: driftproof.v1.Member
+	(*CompareRequest)(nil),         // 90: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 91: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 92: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 93: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 94: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 95: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 96: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 97: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 98: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 99: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 100: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 101: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 102: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 103: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 104: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 105: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 106: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 107: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 108: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 109: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 110: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 111: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	36,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	40,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
-	41,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	42,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	43,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	44,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	45,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	46,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	47,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	48,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	49,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	50,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	51,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	52,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	53,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	54,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	55,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	56,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	57,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	58,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
-	24,  // 20: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	25,  // 21: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	59,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	60,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	61,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	62,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	18,  // 26: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
-	15,  // 27: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	23,  // 28: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	63,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	17,  // 30: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	64,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	19,  // 32: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	16,  // 33: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	65,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	66,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	67,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	68,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	18,  // 38: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
-	69,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	37,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	41,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
+	42,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	43,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	44,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	45,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	46,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	47,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	48,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	49,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	50,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	51,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	52,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	53,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	54,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	55,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	56,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	57,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	58,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	59,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	25,  // 20: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	26,  // 21: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	60,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	61,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	62,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	63,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	19,  // 26: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
+	16,  // 27: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	24,  // 28: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	64,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	18,  // 30: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	65,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	20,  // 32: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	17,  // 33: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	66,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	67,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	68,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	69,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	19,  // 38: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
+	70,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
 	5,   // 40: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	70,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	71,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	72,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	73,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	74,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	75,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	76,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	77,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	78,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	79,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	80,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	81,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	82,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	83,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	84,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	85,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	86,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	27,  // 58: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	87,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	20,  // 60: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	8,   // 61: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	12,  // 62: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	80,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	88,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	13,  // 65: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
-	89,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	90,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	91,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	92,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	93,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	94,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	95,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	96,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	97,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	98,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	56,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	99,  // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	100, // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	28,  // 79: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	101, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	102, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	14,  // 82: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	103, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	104, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	105, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	71,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	72,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	73,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	74,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	75,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	76,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	77,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	78,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	79,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	80,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	81,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	82,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	83,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	84,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	85,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	86,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	87,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	28,  // 58: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	88,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	21,  // 60: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	9,   // 61: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	13,  // 62: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	81,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	89,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	14,  // 65: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
+	90,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	91,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	92,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	93,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	94,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	95,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	96,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	97,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	98,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	99,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	57,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	100, // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	101, // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	29,  // 79: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	102, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	103, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	15,  // 82: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	104, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	105, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	106, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
 	6,   // 86: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
-	9,   // 87: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	10,  // 87: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
 	7,   // 88: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	8,   // 89: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	9,   // 90: driftproof.internal.Pass.spare:type_name -> driftproof.internal.Pass
-	3,   // 91: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,   // 92: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	90,  // 93: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	106, // 94: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	106, // 95: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
-	37,  // 96: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	38,  // 97: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
-	22,  // 98: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	26,  // 99: driftproof.internal.VerifyRequest.archived:type_name -> driftproof.internal.AgeRange
-	29,  // 100: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	28,  // 101: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	56,  // 102: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	107, // 103: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	108, // 104: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	88,  // 105: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	109, // 106: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	40,  // 107: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
-	19,  // 108: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	33,  // 109: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
-	110, // 110: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	39,  // 111: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	88,  // 112: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	34,  // 113: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	9,   // 89: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	8,   // 90: driftproof.internal.PackedEvents.epochs:type_name -> driftproof.internal.EpochStart
+	10,  // 91: driftproof.internal.Pass.spare:type_name -> driftproof.internal.Pass
+	3,   // 92: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 93: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	91,  // 94: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	107, // 95: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	107, // 96: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
+	38,  // 97: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	39,  // 98: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
+	23,  // 99: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	27,  // 100: driftproof.internal.VerifyRequest.archived:type_name -> driftproof.internal.AgeRange
+	30,  // 101: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	29,  // 102: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	57,  // 103: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	108, // 104: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	109, // 105: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	89,  // 106: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	110, // 107: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	41,  // 108: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
+	20,  // 109: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	34,  // 110: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	111, // 111: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	40,  // 112: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	89,  // 113: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	35,  // 114: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -5158,14 +5227,14 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Compared)(nil),
 		(*Response_Screened)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[15].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
@@ -18,6 +19,9 @@ import (
 
 // missedBytes is about what a stream takes in a page's list of missed events.
 const missedBytes = 32 + wire.MaxNameBytes
+
+// epochBytes is the most that a pb.EpochStart takes.
+const epochBytes = 20
 
 // nameBytes returns what a name counts for in a packed page of some size. The server adds the real names to all that a node
 // sends, and with the longest ones the page must still fit a frame.
@@ -77,6 +81,10 @@ type feedPage struct {
 	accounted uint64
 	surveyed  uint64 // the end of the survey of earlier labels, or 0 until it gets there
 
+	// ranked is the chain that gives each event's epoch, or nil if the page does not say it.
+	ranked epoch.Chain
+	epochs []*pb.EpochStart
+
 	firsts []firstEvent // of an early page. It may have more than the page does
 
 	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
@@ -135,6 +143,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
 		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)
+		f.ranked = m.RankedEpochs()
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
 			if f.probing {
@@ -279,7 +288,7 @@ func (f *feedPage) behind() bool { return f.nowMs-f.at.oldestMilli() > time.Seco
 func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 
 func (f *feedPage) full() bool {
-	return f.cut != nil || f.page.size()+(len(f.missed)+len(f.skipped))*missedBytes >= f.pageBytes
+	return f.cut != nil || f.page.size()+(len(f.missed)+len(f.skipped))*missedBytes+len(f.epochs)*epochBytes >= f.pageBytes
 }
 
 // advance goes on until the page is full or has caught up.

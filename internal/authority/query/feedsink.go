@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/storage"
 )
@@ -23,19 +24,19 @@ func (p *passedOver) raise(id wire.ShardID, before wire.Seq) {
 
 // contents is how much a page held at some moment.
 type contents struct {
-	size, payloads, payloadBytes, events int
-	missed, skipped                      passedOver
+	size, payloads, payloadBytes, events, epochs int
+	missed, skipped                              passedOver
 }
 
 func (f *feedPage) contents() contents {
 	f.endStream()
-	return contents{len(f.page.body), len(f.page.payloads), f.page.payloadBytes, f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
+	return contents{len(f.page.body), len(f.page.payloads), f.page.payloadBytes, f.events, len(f.epochs), maps.Clone(f.missed), maps.Clone(f.skipped)}
 }
 
 func (f *feedPage) goBackTo(c contents) {
 	f.endStream()
 	f.page.body, f.page.payloads, f.page.payloadBytes = f.page.body[:c.size], f.page.payloads[:c.payloads], c.payloadBytes
-	f.events, f.missed, f.skipped = c.events, maps.Clone(c.missed), maps.Clone(c.skipped)
+	f.events, f.epochs, f.missed, f.skipped = c.events, f.epochs[:c.epochs], maps.Clone(c.missed), maps.Clone(c.skipped)
 }
 
 func (f *feedPage) endStream() {
@@ -88,6 +89,7 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		if e.SubjectLen > 0 && !f.subjects {
 			e.Data, e.SubjectLen, f.stripped = e.Data[e.SubjectLen:], 0, true
 		}
+		f.noteEpoch(e.Index)
 		f.page.addPacked(e)
 		f.events++
 	default:
@@ -97,6 +99,16 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		}
 		p.stream = appendEvent(p.stream, streamEvents, e)
 		f.events++
+	}
+}
+
+// noteEpoch is called before each event of a packed page.
+func (f *feedPage) noteEpoch(index uint64) {
+	if len(f.ranked) == 0 {
+		return
+	}
+	if rank, n := f.ranked.RankAt(index), len(f.epochs); n == 0 || f.epochs[n-1].Rank != rank {
+		f.epochs = append(f.epochs, &pb.EpochStart{Event: uint32(f.events), Rank: rank})
 	}
 }
 

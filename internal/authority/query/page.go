@@ -94,6 +94,7 @@ var (
 	packedCount    = field(&pb.PackedEvents{}, "count")
 	packedEarlyID  = field(&pb.PackedEvents{}, "early_id")
 	packedServer   = field(&pb.PackedEvents{}, "server")
+	packedEpochs   = field(&pb.PackedEvents{}, "epochs")
 )
 
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
@@ -157,6 +158,12 @@ func (p *page) packHeads(events int, server uint64) {
 	p.block = wire.Pack(p.block[:0], p.body)
 	p.packed, p.body = appendBytes(p.packed, packedHeads, p.block), p.body[:0]
 	p.packed = appendNumber(appendNumber(p.packed, packedCount, uint64(events)), packedServer, server)
+}
+
+func (p *page) setEpochs(starts []*pb.EpochStart) {
+	for _, start := range starts {
+		p.packed = appendBytes(p.packed, packedEpochs, wire.AppendMessage(nil, start))
+	}
 }
 
 func (p *page) setEarlyID(id uint64) {

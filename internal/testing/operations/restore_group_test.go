@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -47,5 +48,27 @@ func TestAGroupKeepsItsPositionThroughARestore(t *testing.T) {
 	put(t, client, "s", 1)
 	if got := consumeThrough(t, client, 13); !slices.Equal(got, []driftproof.Seq{11, 12, 13}) {
 		t.Errorf("the restored group got %v", got)
+	}
+}
+
+func TestEachRestoreRaisesTheEpochOfLaterEventsAlone(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	for range 2 {
+		put(t, c.client(), "s", 1)
+		info, err := c.client().Describe(deadline(t), "s")
+		check(t, err)
+		c = restore(t, c.backup(), freePort(t), nil, "--above", fmt.Sprint(info.Token))
+	}
+	put(t, c.client(), "s", 1)
+	var epochs []uint64
+	for page, err := range c.client().Feed(deadline(t), driftproof.FeedOptions{Prefix: "s"}) {
+		check(t, err)
+		for _, e := range page.Events {
+			epochs = append(epochs, e.Epoch)
+		}
+	}
+	if len(epochs) != 3 || epochs[0] != 1 || epochs[1] <= epochs[0] || epochs[2] <= epochs[1] {
+		t.Errorf("the events have the epochs %v", epochs)
 	}
 }
