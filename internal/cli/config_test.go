@@ -62,12 +62,19 @@ func TestBadConfig(t *testing.T) {
 		baseConfig + "archive = '$HOME'":  "is not expanded",
 		"id = -1":                         "node.toml: id: ",
 		"member = ['1=a']":                "is not ID=PEER_ADDR,DOOR_ADDR",
-		"\xff\xfei\x00d\x00":              "node.toml:1:",
+		"\xff\xfei\x00d\x00":              "is in UTF-16: save it as UTF-8",
 		"":                                "missing flags",
 	} {
 		if _, err := parseServer(t, config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", config, err, want)
 		}
+	}
+}
+
+func TestAKeyThatAConfigFileHasTwiceIsNotRepeated(t *testing.T) {
+	const key = "dp_ABCDEFGHIJKLMNOPQRSTUVWXYZ_made-up"
+	if _, err := parseServer(t, key+" = 1\n"+key+" = 2"); err == nil || strings.Contains(err.Error(), key[:12]) || !strings.Contains(err.Error(), "holds an API key") {
+		t.Errorf("it gives %v", err)
 	}
 }
 
