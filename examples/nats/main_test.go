@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -281,4 +282,28 @@ func TestAMarkerOfNATSIsNoScan(t *testing.T) {
 	s.StartWorker()
 	s.AwaitCursor(2)
 	s.CheckEvents(0)
+}
+
+func TestAQuietStreamThatAnotherRepublishesIntoHasLostNothing(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	_, err := n.js.UpdateStream(t.Context(), jetstream.StreamConfig{Name: "SCANS_0", Subjects: []string{"scans.0.*"}, AllowDirect: true})
+	sourcetest.Check(t, err)
+	_, err = n.js.CreateStream(t.Context(), jetstream.StreamConfig{Name: "GATES", Subjects: []string{"gates.*"},
+		RePublish: &jetstream.RePublish{Source: "gates.*", Destination: "scans.0.{{wildcard(1)}}"}})
+	sourcetest.Check(t, err)
+	s := sourcetest.NewStory(t, n.env(), func(_ int, parcel string, scan []byte) error {
+		_, err := n.js.Publish(t.Context(), "gates."+parcel, scan)
+		return err
+	})
+	var checks atomic.Int32
+	s.StartWorkerWith("NATS_URL=" + n.proxy(func(line string) string {
+		if strings.Contains(line, ".GET.SCANS_0") {
+			checks.Add(1)
+		}
+		return line
+	}))
+	s.Publish("a")
+	s.AwaitStored("a")
+	sourcetest.Await(t, "the worker has read the scan again twice", func() bool { return checks.Load() >= 2 })
+	s.CheckLogLacks("has lost items")
 }

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
@@ -64,4 +66,29 @@ func (p *puller) receive(ctx context.Context) (*nats.Msg, error) {
 			}
 		}
 	}
+}
+
+type message struct {
+	Time time.Time
+	Data []byte
+}
+
+// storedMessage asks the stream's leader. Stream.GetMsg may use a direct get instead, which a replica that is behind can answer, and
+// which takes the message's own headers for the server's. A republished message would then have the other stream's time.
+func storedMessage(ctx context.Context, conn *nats.Conn, stream string, number uint64) (message, error) {
+	reply, err := conn.RequestWithContext(ctx, "$JS.API.STREAM.MSG.GET."+stream, fmt.Appendf(nil, `{"seq": %d}`, number))
+	if err != nil {
+		return message{}, err
+	}
+	var answer struct {
+		Message message
+		Error   *jetstream.APIError
+	}
+	switch err := json.Unmarshal(reply.Data, &answer); {
+	case err != nil || answer.Error == nil:
+		return answer.Message, err
+	case answer.Error.ErrorCode == jetstream.JSErrCodeMessageNotFound:
+		return message{}, jetstream.ErrMsgNotFound
+	}
+	return message{}, answer.Error
 }

@@ -78,7 +78,7 @@ func copyPartition(b *driftproof.Block) error {
 		return err
 	}
 	var last []byte // the identity of the latest message
-	checkQuiet := func(ctx context.Context) error { return check(ctx, source, stream, math.MaxUint64, last) }
+	checkQuiet := func(ctx context.Context) error { return check(ctx, source, conn, stream, math.MaxUint64, last) }
 	for delivery := uint64(1); b.Draining().Err() == nil; delivery++ {
 		msg, err := next(b.Draining(), consumer, messages.receive, delivery, checkQuiet)
 		if err != nil {
@@ -93,7 +93,7 @@ func copyPartition(b *driftproof.Block) error {
 		}
 		// The consumer names its stream, which may have begun again since the cursor was checked. Later, the count of deliveries shows that.
 		if delivery == 1 {
-			if err := check(b.Draining(), source, stream, meta.Sequence.Stream, last); err != nil {
+			if err := check(b.Draining(), source, conn, stream, meta.Sequence.Stream, last); err != nil {
 				return err
 			}
 		}
@@ -114,7 +114,7 @@ func identity(written time.Time, data []byte) []byte {
 }
 
 // check compares the cursor with the stream. The messages from the number received on are on their way, so the stream need not have them.
-func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stream jetstream.Stream, received uint64, last []byte) error {
+func check(ctx context.Context, source *driftproof.Source[driftproof.Item], conn *nats.Conn, stream jetstream.Stream, received uint64, last []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	info, err := stream.Info(ctx)
@@ -127,7 +127,7 @@ func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stre
 	}
 	now.First = min(now.First, received)
 	return source.Check(now, func(number uint64) ([]byte, error) {
-		msg, err := stream.GetMsg(ctx, number)
+		msg, err := storedMessage(ctx, conn, info.Config.Name, number)
 		if errors.Is(err, jetstream.ErrMsgNotFound) {
 			// It was deleted, since the consumer would not have outlasted a loss. A reader that reconnects must return nil here.
 			return last, nil

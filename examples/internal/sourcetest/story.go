@@ -107,6 +107,15 @@ func (s *Story) AwaitLog(text string, times int) {
 	})
 }
 
+// CheckLogLacks fails if the latest worker has logged a text.
+func (s *Story) CheckLogLacks(text string) {
+	s.t.Helper()
+	said, err := os.ReadFile(s.outputs[len(s.outputs)-1])
+	if Check(s.t, err); strings.Contains(string(said), text) {
+		s.t.Errorf("the worker has logged %q", text)
+	}
+}
+
 // AwaitRefusal checks that one grant after another fails for the reason, and that only these scans are stored.
 func (s *Story) AwaitRefusal(reason, scans string) {
 	s.t.Helper()
