@@ -14,9 +14,42 @@ Nothing carried events to Kafka or a warehouse. The obvious copier wrote a file 
 | Name a file by the token, and list the valid ones in a manifest | Right, but readers that take every file would get the orphans |
 | **Number the files, put the end position in the footer, and let only one writer create a name** | Chosen. One step stores both the events and the position, and no token is needed: whichever copy wins has written a right file |
 
-A writer reads the footer back to learn whether it won. A bucket that ignores the condition would break this in silence, so each start writes one name twice, and refuses the store if the second write shows.
+A writer reads the footer back to learn whether it won. A bucket that ignores the condition would break this in silence, so each start writes one name twice, and refuses the store if both writes succeed.
 
 A new holder could list the files to find the last, but a year has 100,000 for each share, and a warehouse deletes those that it has loaded. So a bookmark names a recent one, and the holder goes on from there.
+
+## A place belongs to one export
+
+Release 0.7.0 took whatever it could not find for new. A bare mount point, a proxy's 404 and another group's folder each made it begin again.
+
+| Option | Verdict |
+| --- | --- |
+| One mark at the top, with the cluster and the group | The manual has let users delete every old file but the bookmarks, so their jobs would delete it |
+| A flag alone | It stays in the service's command line, and then guards nothing |
+| **The owner in each bookmark, all written before the first event. An empty place needs the flag, and a group that has not been read** | Chosen. No share is ever new by default, and a flag that was left in does no harm |
+
+## Conditions
+
+| For | Option | Verdict |
+| --- | --- | --- |
+| Large files | Test an upload in parts too, and refuse a store that fails | It shuts out Ceph 16, and unfinished uploads need a collector |
+| | **One request for each file** | Chosen. Ceph, MinIO and SeaweedFS kept the first file through a pause in the middle of one |
+| The bookmark | A new name for each, and a listing to find the highest | Users' jobs keep only the old name, and a listing of a folder can miss both the old and the new |
+| | **`If-Match`, and in a folder deleting the other writers' temporary files** | Chosen. A tag is tried with its quotes and then without, which Ceph 16 is reported to need |
+
+## Page indexes
+
+The library wrote a false index for the payloads. To let it write their bounds puts whole payloads into the footer, and by its source it still gives too low a bound for one that begins with 16 bytes of 0xff.
+To drop only that column's index from the footer satisfied Spark. But parquet-go's own reader assumes that the indexes are adjacent, and panicked on a file with two row groups. So the footer names none.
+
+## The epoch of a record
+
+| Option | Verdict |
+| --- | --- |
+| The epoch in which the record is sent, or the share's token | The group's position goes back too, so events from before the fork would come again as new |
+| The epoch's id | It is random, so a reader could not tell a late record of the old epoch from a new one |
+| A higher token for an inbox's events after a recovery | Readers would need no change, but the token is in the bytes that are stored before apply |
+| **The token floor of the epoch in which the event was stored** | Chosen. It grows through recoveries and restores, and the server sees each event's log index anyway |
 
 ## Kafka's partition
 

@@ -2,12 +2,15 @@ package main
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/driftproof/driftproof"
 )
@@ -73,7 +76,40 @@ func (d *draft) finish() (*io.SectionReader, error) {
 		return nil, err
 	}
 	size, err := d.file.Seek(0, io.SeekCurrent)
+	if err == nil {
+		size, err = dropPageIndexes(d.file, size)
+	}
 	return io.NewSectionReader(d.file, 0, size), err
+}
+
+// dropPageIndexes rewrites a file's footer, and returns its new size. The library writes an index even for a column whose bounds it skips. That
+// says that every payload is empty, and Spark believes it. See journal/export.md for why all indexes go.
+func dropPageIndexes(file *os.File, size int64) (int64, error) {
+	var tail [8]byte // the footer's length, and the magic number
+	if _, err := file.ReadAt(tail[:], size-int64(len(tail))); err != nil {
+		return 0, err
+	}
+	footer := make([]byte, binary.LittleEndian.Uint32(tail[:]))
+	start := size - int64(len(tail)+len(footer))
+	var meta format.FileMetaData
+	if _, err := file.ReadAt(footer, start); err != nil {
+		return 0, err
+	} else if err := thrift.Unmarshal(new(thrift.CompactProtocol), footer, &meta); err != nil {
+		return 0, err
+	}
+	for _, group := range meta.RowGroups {
+		for i := range group.Columns {
+			c := &group.Columns[i]
+			c.ColumnIndexOffset, c.ColumnIndexLength, c.OffsetIndexOffset, c.OffsetIndexLength = 0, 0, 0, 0
+		}
+	}
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), &meta)
+	if err != nil {
+		return 0, err
+	}
+	binary.LittleEndian.PutUint32(tail[:], uint32(len(footer)))
+	n, err := file.WriteAt(append(footer, tail[:]...), start)
+	return start + int64(n), err
 }
 
 func (d *draft) close() { _ = d.file.Close() } // it was never the only copy

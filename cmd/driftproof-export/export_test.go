@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -180,7 +179,7 @@ func exportToParquet(t *testing.T, location string) *trial {
 			}
 		}
 		return found.new
-	}, "parquet", "out", location, "--file-age=150ms")
+	}, "parquet", "out", location, "--new-folder", "--file-age=150ms")
 	if found.repeats > 0 {
 		t.Errorf("%d events are in two files", found.repeats)
 	}
@@ -203,93 +202,6 @@ func TestABucketGetsEachEventOnceThroughKillsAndPauses(t *testing.T) {
 		t.Fatal("source .ci/s3.sh first")
 	}
 	exportToParquet(t, strings.Replace(location, "?", "/export-"+rand.Text()+"?", 1))
-}
-
-func TestOnlyTheFirstOfTwoHoldersWritesAFileAndTheBookmarkOutlastsIt(t *testing.T) {
-	dir, ctx := t.TempDir(), t.Context()
-	to, err := openStore(ctx, dir)
-	check(t, err)
-	open := func() *series {
-		s, err := openSeries(ctx, to, 0)
-		check(t, err)
-		return s
-	}
-	add := func(s *series, position string) error {
-		d, err := newDraft()
-		check(t, err)
-		defer d.close()
-		check(t, d.add(driftproof.FeedPage{Events: []driftproof.Event{{Shard: "s", Seq: 1}}, Position: []byte(position)}))
-		return s.add(ctx, d)
-	}
-	want := func(file int, position string) {
-		t.Helper()
-		if got := open().latest; got.File != file || string(got.Position) != position {
-			t.Errorf("the series ends with file %d at %q", got.File, got.Position)
-		}
-	}
-	first, second := open(), open()
-	check(t, add(first, "a"))
-	if add(second, "b") == nil {
-		t.Error("two holders have written the first file")
-	}
-	check(t, add(first, "c"))
-	check(t, os.Remove(filepath.Join(dir, first.bookmarkName())))
-	want(2, "c")
-	check(t, os.Remove(filepath.Join(dir, "share=0/000000000001.parquet")))
-	want(2, "c")
-}
-
-// pausing runs a function before it first replaces a file.
-type pausing struct {
-	store
-	meanwhile func()
-}
-
-func (s *pausing) replace(ctx context.Context, name string, data *io.SectionReader) error {
-	if meanwhile := s.meanwhile; meanwhile != nil {
-		s.meanwhile = nil
-		meanwhile()
-	}
-	return s.store.replace(ctx, name, data)
-}
-
-func TestAHolderThatWasPausedLeavesTheBookmarkAtTheLastFile(t *testing.T) {
-	dir, ctx := t.TempDir(), t.Context()
-	to, err := openStore(ctx, dir)
-	check(t, err)
-	add := func(to store, position string) error {
-		s, err := openSeries(ctx, to, 0)
-		check(t, err)
-		d, err := newDraft()
-		check(t, err)
-		defer d.close()
-		check(t, d.add(driftproof.FeedPage{Events: []driftproof.Event{{Shard: "s", Seq: 1}}, Position: []byte(position)}))
-		return s.add(ctx, d)
-	}
-	if add(&pausing{to, func() { check(t, add(to, "b")) }}, "a") == nil {
-		t.Error("the paused holder goes on after its own file, though another follows that")
-	}
-	for _, name := range []string{"000000000001.parquet", "000000000002.parquet"} {
-		check(t, os.Remove(filepath.Join(dir, "share=0", name)))
-	}
-	s, err := openSeries(ctx, to, 0)
-	if check(t, err); s.latest.File != 2 || string(s.latest.Position) != "b" {
-		t.Errorf("the series ends with file %d at %q", s.latest.File, s.latest.Position)
-	}
-}
-
-type overwriting struct{ store }
-
-func (s overwriting) create(ctx context.Context, name string, data *io.SectionReader) error {
-	return s.replace(ctx, name, data)
-}
-
-func TestAStoreThatReplacesFilesIsRefused(t *testing.T) {
-	to, err := openStore(t.Context(), t.TempDir())
-	check(t, err)
-	if checkKeepsFirst(t.Context(), overwriting{to}) == nil {
-		t.Error("it was accepted")
-	}
 }
 
 func startKafka(t *testing.T) (brokers string) {
@@ -319,6 +231,9 @@ func TestKafkaGetsEachEventInItsStreamsOrderThroughKillsAndPauses(t *testing.T) 
 			}) {
 				t.Fatalf("event %d of %s lacks its token, which alone tells it from one that a recovery has lost", seq, shard)
 			}
+			if header(record, epochHeader) != "1" || header(record, timeHeader) != fmt.Sprint(record.Timestamp.UnixMilli()) {
+				t.Fatalf("event %d of %s has the headers %q at %v", seq, shard, record.Headers, record.Timestamp)
+			}
 			partitionOf[shard] = record.Partition
 			found.take(shard, seq, string(record.Key), record.Value)
 		}
@@ -331,6 +246,17 @@ func TestTheProgramSaysItsVersion(t *testing.T) {
 	cmd.Env = append(os.Environ(), "TEST_EXPORT=1")
 	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasPrefix(string(out), "driftproof-export "+version.String()) {
 		t.Errorf("it gave %v: %s", err, out)
+	}
+}
+
+func TestAKeyInAnArgumentIsNotRepeated(t *testing.T) {
+	const key = "dp_ABCDEFGHIJKLMNOPQRSTUVWXYZ_made-up"
+	for _, args := range [][]string{{"parquet", "out", "files", key}, {"parquet", "out", key}, {"--lease", key}} {
+		cmd := exec.Command(os.Args[0], args...)
+		cmd.Env = []string{"TEST_EXPORT=1"}
+		if out, err := cmd.CombinedOutput(); err == nil || strings.Contains(string(out), key[:12]) || !strings.Contains(string(out), "holds an API key") {
+			t.Errorf("%v gave %v: %s", args, err, out)
+		}
 	}
 }
 
@@ -394,7 +320,9 @@ func TestKafkaGetsNoEventAheadOfOneThatItHasRefused(t *testing.T) {
 func TestTheGroupSavesNoPositionPastTheEventsOfAnOpenFile(t *testing.T) {
 	r := newTrial(t)
 	admin := r.cluster.Client().Admin()
-	copying := r.start("parquet", "out", t.TempDir(), "--file-age=1h")
+	dir := t.TempDir()
+	copying := r.start("parquet", "out", dir, "--new-folder", "--file-age=1h")
+	awaitPositions(t, dir)
 	r.grow(10)
 	needed := func() bool {
 		readers, err := admin.UnreadBy(t.Context(), "scans/0", 2)
@@ -422,7 +350,7 @@ func TestAShareWhoseFilesCannotBeWrittenCountsAsFailing(t *testing.T) {
 		check(t, os.MkdirAll(filepath.Dir(name), 0o700))
 		check(t, os.Symlink("nowhere", name))
 	}
-	r.start("parquet", "out", dir, "--file-age=150ms")
+	r.start("parquet", "out", dir, "--new-folder", "--file-age=150ms")
 	await(t, "the group shows the failures", func() bool {
 		r.grow(1)
 		group, err := admin.Pool(t.Context(), "out")

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -20,6 +22,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 type kafkaCmd struct {
@@ -38,6 +42,9 @@ type kafkaCmd struct {
 
 const (
 	shardHeader, seqHeader, tokenHeader = "driftproof-shard", "driftproof-seq", "driftproof-token"
+	epochHeader, timeHeader             = "driftproof-epoch", "driftproof-time"
+	// Kafka's retention goes by timestamps, so an event that is older than this gets the present time. It might be deleted unread otherwise.
+	oldestStamp = time.Hour
 	// recordOverhead is more than a record and its batch take besides the shard's name, the key and the value.
 	recordOverhead = 1024
 )
@@ -47,21 +54,29 @@ func (c kafkaCmd) Run(j *job) error {
 	if err != nil {
 		return err
 	}
-	options = append(options, kgo.SeedBrokers(c.Brokers...), kgo.DefaultProduceTopic(c.Topic), kgo.ProducerBatchMaxBytes(c.MaxBatchBytes),
-		kgo.ManualFlushing(), kgo.MaxBufferedRecords(math.MaxInt), // see produce
-		kgo.RecordPartitioner(byShard{kgo.StickyKeyPartitioner(nil)}), kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)))
+	options = append(options, c.producing()...)
 	if err := c.checkTopic(j.ctx, options); err != nil {
 		return fmt.Errorf("the topic %q: %w", c.Topic, err)
+	} else if err := j.dial(); err != nil {
+		return err
 	}
 	slog.Info("copying to Kafka", "group", c.Group, "topic", c.Topic)
 	return j.consume(c.Group, func(share *driftproof.Share) error { return c.export(j, options, share) })
+}
+
+func (c kafkaCmd) producing() []kgo.Opt {
+	return []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.DefaultProduceTopic(c.Topic), kgo.ProducerBatchMaxBytes(c.MaxBatchBytes),
+		kgo.ManualFlushing(), kgo.MaxBufferedRecords(math.MaxInt), // see produce
+		// One request at a time keeps the order. An idempotent producer sends several, and relies on the broker to remember it.
+		kgo.DisableIdempotentWrite(), kgo.MaxProduceRequestsInflightPerBroker(1),
+		kgo.RecordPartitioner(byShard{kgo.StickyKeyPartitioner(nil)}), kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil))}
 }
 
 func (c kafkaCmd) security() (options []kgo.Opt, _ error) {
 	secure := &tls.Config{MinVersion: tls.VersionTLS12}
 	if c.CA != "" {
 		secure.RootCAs = x509.NewCertPool()
-		if pem, err := os.ReadFile(c.CA); err != nil {
+		if pem, err := disk.ReadText(c.CA); err != nil {
 			return nil, err
 		} else if !secure.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no certificate", c.CA)
@@ -75,7 +90,7 @@ func (c kafkaCmd) security() (options []kgo.Opt, _ error) {
 	if c.User == "" {
 		return options, nil
 	}
-	text, err := os.ReadFile(c.PasswordFile)
+	text, err := disk.ReadText(c.PasswordFile)
 	password := strings.TrimRight(string(text), "\r\n")
 	switch c.Mechanism {
 	case "plain":
@@ -104,11 +119,8 @@ func (c kafkaCmd) checkTopic(ctx context.Context, options []kgo.Opt) error {
 
 // export lets a page's position be saved only once Kafka has confirmed all of its events.
 func (c kafkaCmd) export(j *job, options []kgo.Opt, share *driftproof.Share) error {
-	kafka, err := kgo.NewClient(options...)
-	if err != nil {
-		return err
-	}
-	defer kafka.Close()
+	kafka := &producer{options: options, patience: j.Lease}
+	defer kafka.close()
 	ctx, cancel := j.finishing(share)
 	defer cancel()
 	for page, err := range share.Pages(driftproof.PageOptions{}) {
@@ -116,48 +128,106 @@ func (c kafkaCmd) export(j *job, options []kgo.Opt, share *driftproof.Share) err
 			return err
 		}
 		warnOfMissed(page)
-		records := make([]*kgo.Record, len(page.Events))
 		for i, e := range page.Events {
+			if page.Events[i].Epoch, err = epochOf(e, share.Token()); err != nil {
+				return err
+			}
 			// The library would refuse only this record, and send the stream's later ones.
 			if len(e.Shard)+len(e.Subject)+len(e.Data)+recordOverhead > int(c.MaxBatchBytes) {
 				return fmt.Errorf("event %d of %s has %d bytes, which is too many for Kafka: raise max.message.bytes and --max-batch-bytes, or run `driftproof group skip`",
 					e.Seq, e.Shard, len(e.Data))
 			}
-			records[i] = recordOf(e)
 		}
-		if err := produce(ctx, kafka, records); err != nil {
+		if err := kafka.send(ctx, page.Events); err != nil {
 			return fmt.Errorf("producing to Kafka: %w", err)
 		}
-		j.progress.exported.Add(int64(len(records)))
+		j.progress.exported.Add(int64(len(page.Events)))
 	}
 	return nil
 }
 
+// epochOf gives every record an epoch. A cluster before version 8 names none, but its tokens show whether it is still in its first.
+func epochOf(e driftproof.Event, share driftproof.Token) (uint64, error) {
+	const leastFloor = 1 << 30 // of a recovery or a restore
+	if e.Epoch == 0 && share > leastFloor {
+		return 0, errors.New("the cluster has been recovered or restored, and does not say which events have used numbers again: run `driftproof upgrade finish`")
+	}
+	return max(e.Epoch, 1), nil
+}
+
+// A producer is one share's.
+type producer struct {
+	options []kgo.Opt
+	// patience is how long Kafka may confirm nothing. The share then fails, so that a copy that can reach Kafka gets it.
+	patience time.Duration
+	client   *kgo.Client // nil at first, and after a failure
+}
+
+func (p *producer) close() {
+	if p.client != nil {
+		p.client.Close()
+		p.client = nil
+	}
+}
+
+// send gives each record its event's time, unless Kafka might soon delete it for that, or refuses it. That time is only a label.
+func (p *producer) send(ctx context.Context, events []driftproof.Event) error {
+	now := system.Wall()
+	err := p.produce(ctx, events, func(t time.Time) time.Time {
+		if now.Sub(t) > oldestStamp {
+			return now
+		}
+		return t
+	})
+	if errors.Is(err, kerr.InvalidTimestamp) {
+		err = p.produce(ctx, events, func(time.Time) time.Time { return now })
+	}
+	if errors.Is(err, kerr.InvalidTimestamp) {
+		return fmt.Errorf("the topic refuses this machine's time, %v: check its clock, and the topic's message.timestamp settings: %w", now.UTC(), err)
+	}
+	return err
+}
+
 // produce lets no record pass one that fails. A failure takes along only the records that the client has for that partition by then.
 // So the client must be the share's own, and it sends nothing until it has them all.
-func produce(ctx context.Context, kafka *kgo.Client, records []*kgo.Record) error {
+func (p *producer) produce(ctx context.Context, events []driftproof.Event, stamp func(time.Time) time.Time) (err error) {
+	if p.client == nil {
+		if p.client, err = kgo.NewClient(p.options...); err != nil {
+			return err
+		}
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var answered sync.WaitGroup
-	answered.Add(len(records))
-	for _, r := range records {
-		kafka.Produce(ctx, r, func(_ *kgo.Record, err error) {
-			if err != nil {
+	var confirmed atomic.Bool
+	go clock.Every(ctx, system, p.patience, func() {
+		if !confirmed.Swap(false) {
+			fail(fmt.Errorf("it has confirmed nothing for %v", p.patience))
+		}
+	})
+	answered.Add(len(events))
+	for _, e := range events {
+		p.client.Produce(ctx, recordOf(e, stamp(e.Time)), func(_ *kgo.Record, err error) {
+			if confirmed.Store(true); err != nil {
 				fail(err)
 			}
 			answered.Done()
 		})
 	}
-	if ctx.Err() == nil && kafka.Flush(ctx) == nil { // that fails only with the context
+	if ctx.Err() == nil && p.client.Flush(ctx) == nil { // that fails only with the context
 		answered.Wait()
 	}
-	return context.Cause(ctx)
+	if err = context.Cause(ctx); err != nil {
+		p.close()
+	}
+	return err
 }
 
-func recordOf(e driftproof.Event) *kgo.Record {
-	r := &kgo.Record{Value: e.Data, Timestamp: e.Time,
+func recordOf(e driftproof.Event, stamp time.Time) *kgo.Record {
+	r := &kgo.Record{Value: e.Data, Timestamp: stamp,
 		Headers: []kgo.RecordHeader{{Key: shardHeader, Value: []byte(e.Shard)}, {Key: seqHeader, Value: strconv.AppendUint(nil, uint64(e.Seq), 10)},
-			{Key: tokenHeader, Value: strconv.AppendUint(nil, uint64(e.Token), 10)}}}
+			{Key: tokenHeader, Value: strconv.AppendUint(nil, uint64(e.Token), 10)}, {Key: timeHeader, Value: strconv.AppendInt(nil, e.Time.UnixMilli(), 10)},
+			{Key: epochHeader, Value: strconv.AppendUint(nil, e.Epoch, 10)}}}
 	if r.Value == nil {
 		r.Value = []byte{} // to Kafka, no value at all deletes the key
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/client/setting"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -26,7 +27,7 @@ type options struct {
 	Kafka   kafkaCmd   `cmd:"" help:"Copy each event to a Kafka topic, at least once."`
 	Parquet parquetCmd `cmd:"" help:"Copy each event to Parquet files, exactly once."`
 
-	Lease       time.Duration `default:"10s" help:"How long the shares of a copy that has died wait for another."`
+	Lease       time.Duration `default:"10s" help:"How long the shares of a copy that has died wait for another, and how long Kafka may confirm nothing."`
 	ReportEvery time.Duration `default:"1m" help:"How often to log the rate and the lag."`
 
 	Version kong.VersionFlag `help:"Print the version."`
@@ -36,20 +37,22 @@ type options struct {
 type job struct {
 	options
 	ctx      context.Context
+	client   *driftproof.Client // nil until dial
 	progress progress
+}
+
+func (j *job) dial() (err error) {
+	if j.ReportEvery <= 0 {
+		return errors.New("--report-every must be above zero")
+	}
+	j.client, err = driftproof.Dial(j.ctx, driftproof.Config{Lease: j.Lease})
+	return err
 }
 
 // consume calls export for each share that this copy gets, until it is told to stop.
 func (j *job) consume(group string, export func(*driftproof.Share) error) error {
-	if j.ReportEvery <= 0 {
-		return errors.New("--report-every must be above zero")
-	}
-	client, err := driftproof.Dial(j.ctx, driftproof.Config{Lease: j.Lease})
-	if err != nil {
-		return err
-	}
-	go j.progress.report(j.ctx, client, group, j.ReportEvery)
-	return errors.Join(client.Consume(j.ctx, group, export), client.Close())
+	go j.progress.report(j.ctx, j.client, group, j.ReportEvery)
+	return j.client.Consume(j.ctx, group, export)
 }
 
 // finishing returns a context for the work that is in hand. It ends when the share may have gone to another copy.
@@ -68,11 +71,24 @@ func warnOfMissed(page driftproof.FeedPage) {
 	}
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+func run(ctx context.Context) error {
+	for i, arg := range os.Args[1:] { // the parser's errors would repeat a key
+		if err := setting.RefuseKey(fmt.Sprint("argument ", i+1), arg); err != nil {
+			return err
+		}
+	}
 	j := &job{ctx: ctx}
 	err := kong.Parse(&j.options, kong.Name("driftproof-export"), kong.Vars{"version": "driftproof-export " + version.String()},
 		kong.Description("Copies a consumer group to Kafka or to Parquet files. It finds the cluster through DRIFTPROOF_ADDR and the other variables of the client.")).Run(j)
+	if j.client != nil {
+		err = errors.Join(err, j.client.Close())
+	}
+	return err
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, "driftproof-export:", err)
 		os.Exit(1)

@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
 type parquetCmd struct {
 	Group string `arg:"" help:"The consumer group."`
 	To    string `arg:"" help:"A folder that exists, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION."`
+
+	NewFolder bool `help:"Take a folder or a bucket's prefix that has no export yet. Only the first start needs this."`
 
 	FileMiB int64         `name:"file-mib" default:"128" help:"Close a share's file at about this size."`
 	FileAge time.Duration `default:"5m" help:"Close a share's file this long after its first event."`
@@ -22,16 +25,27 @@ type parquetCmd struct {
 func (c parquetCmd) Run(j *job) error {
 	if c.FileMiB < 1 || c.FileMiB > 1<<20 || c.FileAge <= 0 {
 		return errors.New("--file-mib must be from 1 to 1048576, and --file-age above zero")
+	} else if c.FileMiB > 4096 && archive.IsURL(c.To) {
+		return errors.New("--file-mib can be at most 4096 for a bucket, which gets each file in one request")
 	}
 	to, err := openStore(j.ctx, c.To)
 	if err != nil {
+		return err
+	}
+	if err := j.dial(); err != nil {
+		return err
+	} else if err := c.takePlace(j, to); err != nil {
 		return err
 	}
 	slog.Info("copying to Parquet files", "group", c.Group)
 	return j.consume(c.Group, func(share *driftproof.Share) error {
 		ctx, cancel := j.finishing(share)
 		defer cancel()
-		files, err := openSeries(ctx, to, share.Index())
+		o, err := ownerOf(ctx, j.client, c.Group) // it may have changed
+		if err != nil {
+			return err
+		}
+		files, err := openSeries(ctx, to, o, share.Index())
 		if err != nil {
 			return err
 		}
@@ -39,6 +53,20 @@ func (c parquetCmd) Run(j *job) error {
 		defer e.discard()
 		return e.run(ctx)
 	})
+}
+
+func (c parquetCmd) takePlace(j *job, to store) error {
+	o, err := ownerOf(j.ctx, j.client, c.Group)
+	if err != nil {
+		return err
+	}
+	before, err := pastOf(j.ctx, j.client, o)
+	if err != nil {
+		return err
+	} else if err := checkConditions(j.ctx, to); err != nil {
+		return err
+	}
+	return claim(j.ctx, to, o, before, c.NewFolder)
 }
 
 // shareExport writes the files of one grant.
@@ -104,12 +132,25 @@ func (e *shareExport) run(ctx context.Context) (err error) {
 		case page, more := <-pages:
 			if !more || page.err != nil {
 				return errors.Join(page.err, e.store(ctx))
-			} else if err = e.add(page.FeedPage); err == nil && e.open != nil && e.open.size() >= e.FileMiB<<20 {
-				err = e.store(ctx)
 			}
+			err = e.take(ctx, page.FeedPage)
 		}
 	}
 	return err
+}
+
+// take stores the position of a share's very first page at once, since the service refuses an empty one after a seek.
+func (e *shareExport) take(ctx context.Context, page driftproof.FeedPage) error {
+	first := len(e.files.latest.Position) == 0
+	switch err := e.add(page); {
+	case err != nil:
+		return err
+	case e.open != nil && (first || e.open.size() >= e.FileMiB<<20):
+		return e.store(ctx)
+	case first:
+		return e.files.beginAt(ctx, page.Position)
+	}
+	return nil
 }
 
 func (e *shareExport) add(page driftproof.FeedPage) (err error) {

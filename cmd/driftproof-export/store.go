@@ -7,131 +7,159 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path"
+	"net/http/httptrace"
+	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// A store keeps files, each of which appears whole or not at all.
+// A store keeps files, each of which appears whole or not at all. Every write has a condition, so one that comes late does no harm.
 type store interface {
-	// create does nothing if the name is taken.
+	// create fails with errTaken if the name exists.
 	create(ctx context.Context, name string, data *io.SectionReader) error
-	replace(ctx context.Context, name string, data *io.SectionReader) error
+	// swap replaces a small file. It fails with errTaken unless that still has the old text.
+	swap(ctx context.Context, name string, old, text []byte) error
 	// read fails with fs.ErrNotExist if there is no such file.
 	read(ctx context.Context, name string, use func(*io.SectionReader) error) error
+	remove(ctx context.Context, name string) error
 }
+
+var errTaken = archive.ErrCondition
 
 func sectionOf(b []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b)))
 }
 
-func openStore(ctx context.Context, location string) (s store, _ error) {
-	if archive.IsURL(location) {
-		b, err := archive.OpenBucket(location, "")
-		if err != nil {
-			return nil, err
-		}
-		s = bucket{archive.New(b, clock.System{})}
-	} else if root, err := os.OpenRoot(location); err == nil {
-		s = folder{root}
-	} else {
-		return nil, fmt.Errorf("%w: create or mount the folder first", err)
+// readSmall returns the text of a file that swap can replace.
+func readSmall(ctx context.Context, s store, name string) ([]byte, error) {
+	var text []byte
+	if err := s.read(ctx, name, func(data *io.SectionReader) (err error) {
+		text, err = io.ReadAll(io.LimitReader(data, archive.MaxHead))
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
-	return s, checkKeepsFirst(ctx, s)
+	return text, nil
 }
 
-// checkKeepsFirst refuses a store that lets a second writer replace a file, as a bucket without conditional writes does.
-func checkKeepsFirst(ctx context.Context, s store) error {
-	const name = "_driftproof-export"
-	second := rand.Text()
-	for _, text := range []string{rand.Text(), second} {
-		if err := s.create(ctx, name, sectionOf([]byte(text))); err != nil {
-			return fmt.Errorf("writing %s: %w", name, err)
+func openStore(ctx context.Context, location string) (store, error) {
+	if !archive.IsURL(location) {
+		return openFolder(ctx, location)
+	}
+	b, err := archive.OpenBucket(location, "")
+	if err != nil {
+		return nil, err
+	}
+	return bucket{archive.New(b, system)}, nil
+}
+
+// checkConditions refuses a store that lets a late write replace a file. It uses a name of its own, since other copies may be starting too.
+func checkConditions(ctx context.Context, s store) error {
+	dir := "_check." + rand.Text()
+	name := dir + "/file"
+	defer func() { _, _ = s.remove(ctx, name), s.remove(ctx, dir) }() // readers ignore what is left
+	unsafe := func(header string) error {
+		return fmt.Errorf("the store does not obey %s, so a copy that was paused could replace another's file: use one that has conditional writes, or a folder", header)
+	}
+	if both, err := createTwice(ctx, s, name); err != nil {
+		return fmt.Errorf("trying a conditional write: %w", err)
+	} else if both {
+		return unsafe("If-None-Match")
+	}
+	b, isBucket := s.(bucket)
+	if !isBucket {
+		return nil
+	}
+	first, err := b.Stat(ctx, name)
+	if err != nil {
+		return err
+	} else if err := b.PutIf(ctx, name, first.Tag, sectionOf([]byte("second"))); err != nil && !errors.Is(err, errTaken) {
+		return fmt.Errorf("trying a conditional write: %w", err)
+	} else if err := b.PutIf(ctx, name, first.Tag, sectionOf([]byte("late"))); err != nil && !errors.Is(err, errTaken) {
+		return fmt.Errorf("trying a conditional write: %w", err)
+	}
+	text, err := readSmall(ctx, s, name)
+	if err == nil && string(text) != "second" {
+		return unsafe("If-Match")
+	}
+	return err
+}
+
+// createTwice has a second writer create a name while the first is paused in the middle of its request, and reports whether both have succeeded.
+// So it also finds a store that tests the condition only as a request begins.
+func createTwice(ctx context.Context, s store, name string) (both bool, _ error) {
+	const size, headStart, longestPause = 256 << 10, 100 * time.Millisecond, time.Second
+	pause, resume := context.WithCancel(ctx)
+	defer resume()
+	sent := make(chan struct{})
+	begun := sync.OnceFunc(func() { close(sent) })
+	first := make(chan error, 1)
+	go func() {
+		defer begun()
+		data := io.NewSectionReader(pausedZeros{size, sent, pause}, 0, size)
+		first <- s.create(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: begun}), name, data)
+	}()
+	<-sent
+	if err := clock.Sleep(ctx, system, headStart); err != nil {
+		return false, err
+	}
+	defer system.AfterFunc(longestPause, resume).Stop() // some stores have the second wait for the first
+	outcomes := []error{s.create(ctx, name, sectionOf([]byte("first")))}
+	resume()
+	outcomes = append(outcomes, <-first)
+	for _, err := range outcomes {
+		if err != nil && !errors.Is(err, errTaken) {
+			return false, err
 		}
 	}
-	return s.read(ctx, name, func(data *io.SectionReader) error {
-		text, err := io.ReadAll(data)
-		if string(text) == second {
-			return errors.New("the store ignores If-None-Match, so a copy that was paused could replace another's file: use one that has conditional writes, or a folder")
+	return errors.Join(outcomes...) == nil, nil
+}
+
+// pausedZeros holds back its end once its request is on the way.
+type pausedZeros struct {
+	size  int64
+	sent  <-chan struct{}
+	pause context.Context
+}
+
+func (z pausedZeros) ReadAt(b []byte, offset int64) (int, error) {
+	select {
+	case <-z.sent:
+		if offset+int64(len(b)) >= z.size {
+			<-z.pause.Done()
 		}
-		return err
-	})
+	default:
+	}
+	clear(b)
+	return len(b), nil
 }
 
 type bucket struct{ *archive.Archive }
 
 func (b bucket) create(ctx context.Context, name string, data *io.SectionReader) error {
-	return b.PutNew(ctx, name, data)
+	return b.PutIf(ctx, name, "", data)
 }
 
-func (b bucket) replace(ctx context.Context, name string, data *io.SectionReader) error {
-	return b.Put(ctx, name, data)
+func (b bucket) swap(ctx context.Context, name string, old, text []byte) error {
+	info, err := b.Stat(ctx, name)
+	if err != nil {
+		return err
+	} else if !bytes.Equal(info.Head, old) {
+		return errTaken
+	}
+	return b.PutIf(ctx, name, info.Tag, sectionOf(text))
 }
 
 func (b bucket) read(ctx context.Context, name string, use func(*io.SectionReader) error) error {
-	size, err := b.Size(ctx, name)
+	info, err := b.Stat(ctx, name)
 	if err != nil {
 		return err
+	} else if int64(len(info.Head)) == info.Size {
+		return use(sectionOf(info.Head))
 	}
-	return use(b.Reader(ctx, name, size, false))
+	return use(b.Reader(ctx, name, info.Size, false))
 }
 
-// folder makes its files as the umask says, since other programs are to read them. It holds the folder open, so none goes to a bare mount point.
-type folder struct{ root *os.Root }
-
-func (f folder) create(_ context.Context, name string, data *io.SectionReader) error {
-	return f.write(name, data, func(from, to string) error {
-		if err := f.root.Link(from, to); !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		return nil
-	})
-}
-
-func (f folder) replace(_ context.Context, name string, data *io.SectionReader) error {
-	return f.write(name, data, f.root.Rename)
-}
-
-func (f folder) write(name string, data *io.SectionReader, publish func(from, to string) error) error {
-	dir := path.Dir(name)
-	if err := f.root.MkdirAll(dir, 0o777); err != nil {
-		return err
-	}
-	temporary := path.Join(dir, "."+rand.Text()+".tmp")
-	file, err := f.root.Create(temporary)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = f.root.Remove(temporary) }() // it may have been renamed
-	_, err = io.Copy(file, data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	} else if err := publish(temporary, name); err != nil {
-		return err
-	}
-	return errors.Join(f.sync(dir), f.sync("."))
-}
-
-func (f folder) sync(dir string) error {
-	file, err := f.root.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-func (f folder) read(_ context.Context, name string, use func(*io.SectionReader) error) error {
-	file, err := f.root.Open(name)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	return use(io.NewSectionReader(file, 0, info.Size()))
-}
+func (b bucket) remove(ctx context.Context, name string) error { return b.Delete(ctx, name) }

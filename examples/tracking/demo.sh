@@ -28,7 +28,7 @@ scan() {
 }
 
 work() { tracking work 2>>workers.log & }
-copy() { driftproof-export parquet warehouse files --file-age 1s --lease 3s 2>>export.log & }
+copy() { driftproof-export parquet warehouse files --file-age 1s --lease 3s "$@" 2>>export.log & }
 query() { duckdb -csv -noheader -c "SELECT $1 FROM 'files/*/*.parquet'"; }
 exported() { (($(query 'count(*)') >= $1)); }
 says() { grep -q "$1" <<<"$(driftproof status)"; }
@@ -43,7 +43,7 @@ driftproof retention set depots/ --prefix --max-age 1s --wait-for warehouse
 driftproof retention set depot-state/ --prefix --max-bytes 100MiB 2>/dev/null
 mkdir files
 work && worker=$!
-copy && export=$!
+copy --new-folder && export=$!
 
 echo "Publishing $scans scans, and killing the worker and the export among them."
 scan 1 $((scans / 4))

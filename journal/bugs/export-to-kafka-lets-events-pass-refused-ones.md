@@ -22,7 +22,7 @@ Each grant has a client of its own, which sends nothing until it has the whole p
 
 ## What is left
 
-An inbox's events all have the token 1, so a consumer must forget its partitions' numbers after a recovery. A header with the epoch would spare it that, but no page names one.
+An inbox's events all have the token 1, so a consumer must forget its partitions' numbers after a recovery. A header with the epoch [has since spared it that](kafka-topic-does-not-say-when-an-inbox-uses-its-numbers-again.md).
 
 ## Test
 

@@ -1,0 +1,25 @@
+# The export repeated a key that was given as an argument
+
+## Found by
+
+An independent test of the guards.
+
+## How it showed
+
+`driftproof-export parquet warehouse out KEY` printed the whole key. So did a node whose config file had a key twice as a name.
+
+## Cause
+
+The export's parser saw the arguments before anything had looked for a key. A config file was searched only once it had been parsed.
+
+## Fix
+
+Each argument goes through `setting.RefuseKey` first. A config file that does not parse is searched before the parser's error is shown.
+
+## Cost
+
+None.
+
+## Test
+
+`TestAKeyInAnArgumentIsNotRepeated` in `cmd/driftproof-export`, and `TestAKeyThatAConfigFileHasTwiceIsNotRepeated` in `internal/cli`.
