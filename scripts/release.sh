@@ -18,7 +18,7 @@ for arch in amd64 arm64; do
 	mkdir "$stage/$name"
 	flags=(-trimpath -o "$stage/$name/" -ldflags "-s -w -X github.com/driftproof/driftproof/internal/version.release=$version")
 	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build "${flags[@]}" -pgo cmd/driftproof/release.pgo ./cmd/driftproof
-	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -C cmd/driftproof-export "${flags[@]}" .
+	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build "${flags[@]}" ./cmd/driftproof-export
 	cp -R LICENSE README.md CHANGELOG.md docs deploy "$stage/$name/"
 	# Keys may lie among those files, as prometheus.key does.
 	tar -C "$stage" --exclude='*.key' --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"

@@ -1,6 +1,4 @@
 // Driftproof-export copies a consumer group to Kafka or to Parquet files. docs/guide/export.md describes it.
-//
-// It is a module of its own, so that users of the client get none of its dependencies.
 package main
 
 import (

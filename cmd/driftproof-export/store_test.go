@@ -187,9 +187,9 @@ func add(t *testing.T, s *series, position string) error {
 	return s.add(t.Context(), d)
 }
 
-func wantEnd(t *testing.T, to store, file int, position string) {
+func wantTwoFiles(t *testing.T, to store, position string) {
 	t.Helper()
-	if got := open(t, to).latest; got.File != file || string(got.Position) != position {
+	if got := open(t, to).latest; got.File != 2 || string(got.Position) != position {
 		t.Errorf("the series ends with file %d at %q", got.File, got.Position)
 	}
 }
@@ -213,7 +213,7 @@ func TestOnlyTheFirstOfTwoHoldersWritesAFileAndTheBookmarkOutlastsIt(t *testing.
 	if add(t, third, "d") == nil || len(parquetFiles(t, dir)) != 1 {
 		t.Error("a holder has written a file again that was taken away")
 	}
-	wantEnd(t, to, 2, "c")
+	wantTwoFiles(t, to, "c")
 
 	// A bookmark that is lost is not taken for a new share's, and can be written by hand.
 	bookmark := filepath.Join(dir, first.bookmarkName())
@@ -224,7 +224,7 @@ func TestOnlyTheFirstOfTwoHoldersWritesAFileAndTheBookmarkOutlastsIt(t *testing.
 		}
 		check(t, os.WriteFile(bookmark, []byte(text), 0o600))
 	}
-	wantEnd(t, to, 2, "c")
+	wantTwoFiles(t, to, "c")
 }
 
 // pausing runs a function before it first replaces a file.
@@ -248,7 +248,7 @@ func TestAHolderThatWasPausedLeavesTheBookmarkAtTheLastFile(t *testing.T) {
 		if add(t, open(t, &pausing{to, func() { check(t, add(t, open(t, to), "b")); takeAway(t, to, 1, 2) }}), "a") == nil {
 			t.Error("the paused holder goes on after its own file, though another follows that")
 		}
-		wantEnd(t, to, 2, "b")
+		wantTwoFiles(t, to, "b")
 	}
 }
 
@@ -276,7 +276,7 @@ func TestAWriteOfTheBookmarkThatArrivesLateChangesNothing(t *testing.T) {
 	late <- held
 	m.ServeHTTP(httptest.NewRecorder(), held)
 	takeAway(t, to, 1, 2)
-	wantEnd(t, to, 2, "b")
+	wantTwoFiles(t, to, "b")
 }
 
 func TestTheNextHolderClearsAwayAKilledCopysTemporaryFile(t *testing.T) {

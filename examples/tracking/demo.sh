@@ -6,8 +6,7 @@ port=${PORT:-7700} scans=${SCANS:-20000} dir=$(mktemp -d)
 trap 'jobs -p | xargs kill 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 command -v duckdb >/dev/null || { echo "install DuckDB first" >&2 && exit 2; }
 cd "$(dirname "$0")/../.."
-go build -o "$dir/bin/" ./cmd/driftproof ./examples/tracking
-go build -C cmd/driftproof-export -o "$dir/bin/" .
+go build -o "$dir/bin/" ./cmd/driftproof ./cmd/driftproof-export ./examples/tracking
 cd "$dir"
 unset "${!DRIFTPROOF_@}"
 export PATH=$dir/bin:$PATH HOME=$dir DRIFTPROOF_ADDR=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
