@@ -65,4 +65,13 @@ One copy on two cores of a busy machine caught up on 4 million events of 190 byt
 | Parquet in a folder in memory | About 6 | 2.2 µs | DuckDB 1.5.1 counted 4 million, all distinct |
 | kfake on the same machine | About 6 | 1.8 µs | kcat 1.7.1 read 4 million distinct headers |
 
-That is over three times the 200,000 a second that a copy must do, so nothing was tuned. Neither Debian nor conda-forge has a real broker. The mock broker of librdkafka 2.0.2 is no substitute, since franz-go cannot read its first answer.
+Release 0.8.0 added two headers and allows one request in flight. A copy caught up on 2 million events of 190 bytes, with three servers and kfake on the same four cores. The releases ran in turn, three times each, and the seconds include the start.
+
+| To | Release | Seconds | The copy's CPU for an event | The servers' |
+| --- | --- | --- | --- | --- |
+| kfake | 0.7.0 | 3.2, 3.4, 3.3 | 2.1 to 2.3 µs | 2.2 to 2.4 µs |
+| | 0.8.0 | 3.7, 4.8, 4.7 | 2.7 to 2.8 µs | 2.6 to 3.2 µs |
+| Parquet in a folder | 0.7.0 | 2.8, 2.8, 3.4 | 1.2 to 2.5 µs | 1.9 to 2.3 µs |
+| | 0.8.0 | 3.0, 3.2, 3.2 | 1.2 to 1.4 µs | 2.1 to 2.3 µs |
+
+Each is over twice the 200,000 a second that a copy must do, so nothing was tuned. Neither Debian nor conda-forge has a real broker. The mock broker of librdkafka 2.0.2 is no substitute, since franz-go cannot read its first answer.
