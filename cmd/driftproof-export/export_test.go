@@ -291,7 +291,7 @@ func TestKafkaGetsNoEventAheadOfOneThatItHasRefused(t *testing.T) {
 		}
 		topic := produce.Topics[0]
 		var batch kmsg.RecordBatch
-		if batch.ReadFrom(topic.Partitions[0].Records) != nil || batch.NumRecords < 9000 || refusals == 2 {
+		if batch.ReadFrom(topic.Partitions[0].Records) != nil || batch.NumRecords < 6000 || refusals == 2 { // a full batch has a few more
 			return nil, nil, false
 		}
 		refusals++

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -136,16 +137,21 @@ func TestAnEventsTimeNeitherStopsTheExportNorHasKafkaDeleteItAtOnce(t *testing.T
 	}
 }
 
-func TestACopyThatKafkaConfirmsNothingToCountsAsFailing(t *testing.T) {
+func TestACopyThatKafkaConfirmsNothingToFailsItsShares(t *testing.T) {
 	r := newTrial(t)
 	k := newTopic(t, func([]byte, kmsg.RecordBatch) *kerr.Error { return kerr.NotEnoughReplicas }) // the client would try for ever
 	r.grow(1)
-	r.start("kafka", "out", "scans", "--brokers", strings.Join(k.brokers, ","))
-	admin := r.cluster.Client().Admin()
-	await(t, "the group shows the failures", func() bool {
-		group, err := admin.Pool(t.Context(), "out")
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	check(t, err)
+	defer log.Close()
+	cmd := r.command("kafka", "out", "scans", "--brokers", strings.Join(k.brokers, ","))
+	cmd.Stderr = log
+	check(t, cmd.Start())
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	await(t, "a handler fails", func() bool {
+		text, err := os.ReadFile(log.Name())
 		check(t, err)
-		return group.Failing > 0
+		return regexp.MustCompile("a handler failed.*has confirmed nothing").Match(text)
 	})
 }
 

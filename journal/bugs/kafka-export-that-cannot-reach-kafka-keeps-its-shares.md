@@ -22,4 +22,4 @@ A share also fails, and repeats its page, in an outage of Kafka that is longer t
 
 ## Test
 
-`TestACopyThatKafkaConfirmsNothingToCountsAsFailing` and `TestAFolderThatHangsIsLeftBehind` in `cmd/driftproof-export`.
+`TestACopyThatKafkaConfirmsNothingToFailsItsShares` and `TestAFolderThatHangsIsLeftBehind` in `cmd/driftproof-export`.
