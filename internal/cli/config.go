@@ -94,16 +94,12 @@ func (path configFile) decode(into any) error {
 		return fmt.Errorf("reading the config file: %w", err)
 	}
 	err = toml.Unmarshal(text, into)
-	if err != nil { // the parser's error may repeat a name
-		if refusal := setting.RefuseKey("the file", string(text)); refusal != nil {
-			return fmt.Errorf("%s: %w", path, refusal)
-		}
-	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
-		return fmt.Errorf("%s:%d:%d: %s", path, line, column, tomltext.Cause(text, syntax))
+		cause := tomltext.Cause(text, syntax) // it may repeat a name
+		return fmt.Errorf("%s:%d:%d: %w", path, line, column, cmp.Or(setting.RefuseKey("a name", cause), errors.New(cause)))
 	} else if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, cmp.Or(setting.RefuseKey("a name", err.Error()), err))
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ The export's parser saw the arguments before anything had looked for a key. A co
 
 ## Fix
 
-Each argument goes through `setting.RefuseKey` first. A config file that does not parse is searched before the parser's error is shown.
+Each argument goes through `setting.RefuseKey` first. So does the parser's error for a config file.
 
 ## Cost
 
