@@ -16,6 +16,7 @@ import (
 type Admin struct {
 	client  *Client
 	anyZone bool
+	forced  bool
 	// recoveryFloor names the last recovery before Client.Admin, or is nil if the door was too old to say.
 	recoveryFloor *uint64
 }

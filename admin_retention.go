@@ -11,7 +11,24 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// Trim deletes a stream's events with numbers below before, and describes what is left.
+// Forced returns an Admin whose Trim and PutRetention may delete what a consumer group, an inbox's pool or a worker's state still needs,
+// and may end a rule's wait for a group. From cluster version 8 on, they otherwise return ErrRefused.
+func (a Admin) Forced() Admin {
+	a.forced = true
+	return a
+}
+
+// deletion sends a command with its field force. A cluster before version 8 refuses that field, and needs none.
+func (a Admin) deletion(ctx context.Context, r *pb.Request, force *bool) (*pb.Response, error) {
+	*force = a.forced
+	reply, err := a.command(ctx, r)
+	if *force = false; a.forced && errors.Is(err, ErrInvalid) {
+		return a.command(ctx, r)
+	}
+	return reply, err
+}
+
+// Trim deletes a stream's events with numbers below before, and describes what is left. See Forced for events that are still needed.
 // Numbers and tokens go on from where they were. A stream that has grown since a recovery or a restore needs TrimWithMark.
 func (a Admin) Trim(ctx context.Context, shard string, before Seq) (ShardInfo, error) {
 	return a.TrimWithMark(ctx, shard, before, "")
@@ -23,7 +40,8 @@ func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark 
 	if err := checkNames(shard); err != nil {
 		return ShardInfo{}, err
 	}
-	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}}})
+	trim := &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}
+	reply, err := a.deletion(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: trim}}, &trim.Force)
 	return shardInfoOf(reply.GetShard()), err
 }
 
@@ -55,13 +73,13 @@ type Retention struct {
 }
 
 // PutRetention sets a rule, or removes it if it has neither limit. A rule may come before its streams,
-// so one that matches none is accepted, with a warning to Config.Logger.
+// so one that matches none is accepted, with a warning to Config.Logger. See Forced for a rule that would pass a reader.
 func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	rule, err := r.message()
 	if err != nil {
 		return err
 	}
-	if err := a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}); err != nil {
+	if _, err := a.deletion(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}, &rule.Force); err != nil {
 		return err
 	}
 	ask := func(query *pb.Request) (*pb.Response, error) { return a.client.call(ctx, query, 0) }
@@ -71,7 +89,7 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	return nil
 }
 
-// TryRetention describes each reader that a rule's age limit would pass at once, and each that the rule may pass later.
+// TryRetention describes each reader that a rule would pass at once, and each that the rule may pass later.
 // For a removal, it judges the wider rule that would then apply. It needs cluster version 7.
 func (a Admin) TryRetention(ctx context.Context, r Retention) (wouldPass, mayPass []string, _ error) {
 	rule, err := r.message()

@@ -29,7 +29,7 @@ type Inbox struct {
 	Producers int
 }
 
-// Backlog is what a block or a pool has yet to handle of its inbox. It is known once any block has handled an event, to a key that
+// Backlog is what a block or a pool has yet to handle of its inbox. It is known once any block has begun to read, to a key that
 // reaches the inbox. Otherwise it is the zero value.
 type Backlog struct {
 	Inbox  string
@@ -387,6 +387,11 @@ func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, erro
 			return err
 		}
 	}
+	if at.Suffix != r.suffix { // this tells retention that the block reads the inbox, and has accepted its cursor
+		if err := r.save(r.suffix); err != nil {
+			return err
+		}
+	}
 	pages, checkedAt := streamPager{pager: pager{client: r.client}, ctx: ctx}, r.client.clock.Now()
 	defer pages.stop()
 	// The cursor fits every history, since it goes back together with the inbox.
@@ -451,7 +456,7 @@ func (r *inboxReader) resume(ctx context.Context) error {
 		return refuse("is not a number in an inbox")
 	case at.Suffix == inbox.PastEnd:
 		return refuse(pastEnd)
-	case at.Names() && at.Suffix != r.suffix:
+	case at.Names() && at.Suffix != r.suffix && at.Handled > 0:
 		return refuse("belongs to another inbox")
 	}
 	kept, err := r.client.Describe(ctx, r.partition())
@@ -467,9 +472,7 @@ func (r *inboxReader) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.sent = r.last; at.Suffix != r.suffix {
-		return r.save(r.suffix)
-	}
+	r.sent = r.last
 	return nil
 }
 

@@ -38,6 +38,7 @@ func (b *Block) ReadInboxWithState(inbox, snapshots string, state InboxState) er
 const (
 	snapshotEvents, bytesPerEvent = 100_000, 100
 	snapshotAge, snapshotRetry    = 10 * time.Minute, 5 * time.Second
+	firstSnapshotRetry            = time.Second
 )
 
 // snapshotCursor is the form of the cursor of a stream of snapshots. It has the numbers of the latest whole one's first and last part,
@@ -50,9 +51,9 @@ type stateKeeper struct {
 	state  InboxState
 	stream string
 
-	// Until there is a snapshot, one is due at once. It tells retention that the inbox must keep the later events.
+	// exists says that the stream has a whole snapshot. saved is the last event that it includes, which a seek may have put ahead of the cursor.
 	exists    bool
-	saved     Seq // the last event that the latest snapshot includes
+	saved     Seq
 	size      int
 	due, free clock.Instant // the next must be taken by then, and not before then
 }
@@ -62,10 +63,20 @@ func (k *stateKeeper) restore(ctx context.Context, skipsTrimmed bool) error {
 	if err := k.load(ctx); err != nil {
 		return fmt.Errorf("loading the snapshot in %s: %w", k.stream, err)
 	}
-	k.due = k.client.clock.Now() // the events to replay may be old
-	for from := k.saved + 1; from <= k.last; {
+	from := Seq(1)
+	if k.saved <= k.last {
+		from = k.saved + 1
+	}
+	if !k.exists && k.last > 0 {
+		if err := k.saveFirst(ctx); err != nil {
+			return err
+		}
+	}
+	for from <= k.last {
 		err := k.replay(ctx, &from)
-		if gone, ok := errors.AsType[*TrimmedError](err); ok && skipsTrimmed {
+		if gone, ok := errors.AsType[*TrimmedError](err); ok && k.saved > k.last {
+			return errors.Join(err, k.checkReplaceable(ctx))
+		} else if ok && skipsTrimmed {
 			from = gone.First
 		} else if ok {
 			return fmt.Errorf("%w; the state of %s needs those events, since its snapshot ends at %d: to go on without them, run `driftproof pool seek %[2]s --cursor %[4]d+`",
@@ -74,7 +85,8 @@ func (k *stateKeeper) restore(ctx context.Context, skipsTrimmed bool) error {
 			return err
 		}
 	}
-	return nil
+	k.due = k.client.clock.Now() // the events that were replayed may be old
+	return k.saveIfDue(ctx)
 }
 
 // load leaves the state new if there is no whole snapshot that the cursor has reached.
@@ -86,12 +98,13 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		}
 		latest, ok := inbox.ParseSnapshotCursor(info.Cursor)
 		first, last, handled := Seq(latest.First), Seq(latest.Last), Seq(latest.At.Handled)
-		if !ok || last >= info.Next {
+		if !ok {
 			return invalid(fmt.Errorf("the cursor %q is not that of a snapshot, so the stream has another use", info.Cursor))
-		} else if latest.At.Suffix != k.suffix || first < info.First {
+		} else if latest.At.Suffix != k.suffix || first < info.First || last >= info.Next {
 			return nil
 		} else if handled > k.last {
-			return k.checkReplaceable(ctx, handled)
+			k.exists, k.saved = true, handled
+			return k.checkReplaceable(ctx)
 		}
 		data, err := k.readParts(ctx, first, last)
 		if _, trimmed := errors.AsType[*TrimmedError](err); trimmed {
@@ -106,13 +119,13 @@ func (k *stateKeeper) load(ctx context.Context) error {
 }
 
 // checkReplaceable fails if a snapshot that is ahead of the cursor is all that is left of some events.
-func (k *stateKeeper) checkReplaceable(ctx context.Context, handled Seq) error {
+func (k *stateKeeper) checkReplaceable(ctx context.Context) error {
 	kept, err := k.client.Describe(ctx, k.partition())
 	if err != nil || kept.First <= 1 {
 		return err
 	}
-	return invalid(fmt.Errorf("it is ahead of the cursor, and the inbox no longer has the events to build the state anew: "+
-		"to keep the state, run `driftproof pool seek %s --cursor %d` or give a later number, and to drop it, run `driftproof pool seek %s --start`", k.block.Name(), handled, k.stream))
+	return invalid(fmt.Errorf("the snapshot is ahead of the cursor, and the inbox no longer has the events to build the state anew: "+
+		"to keep the state, run `driftproof pool seek %s --cursor %d` or give a later number, and to drop it, run `driftproof pool seek %s --start`", k.block.Name(), k.saved, k.stream))
 }
 
 func (k *stateKeeper) readParts(ctx context.Context, first, last Seq) (data []byte, _ error) {
@@ -138,32 +151,42 @@ func (k *stateKeeper) replay(ctx context.Context, from *Seq) error {
 	return fmt.Errorf("%s ends before its event %d", k.partition(), k.last)
 }
 
-// saveFirst is called when the partition's first event has come, and has yet to be handled. Until then the inbox could be deleted
-// and created again, and the servers count no snapshot that is older than its inbox.
+// saveFirst stores the state while it is new, which has retention keep the whole partition. No event may be handled before that.
+// It is called again when the partition's first event has come, since until then the inbox could be deleted and created again.
 func (k *stateKeeper) saveFirst(ctx context.Context) error {
-	k.exists = false
-	k.due = k.client.clock.Now()
-	return k.saveIfDue(ctx)
+	for k.exists = k.saved > 0; !k.exists; {
+		if err := k.store(ctx, 0); err != nil || k.exists {
+			return err
+		} else if clock.Sleep(ctx, k.client.clock, firstSnapshotRetry) != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
-// saveIfDue is called between two pages.
+// saveIfDue is called between two pages. It replaces a snapshot only by a later one.
 func (k *stateKeeper) saveIfDue(ctx context.Context) error {
 	now := k.client.clock.Now()
-	if k.exists && k.last == k.saved {
+	if k.last <= k.saved {
 		k.due = now.Add(snapshotAge)
-	}
-	if now < k.free || now < k.due && int(k.last-k.saved) < max(snapshotEvents, k.size/bytesPerEvent) {
+		return nil
+	} else if now < k.free || now < k.due && int(k.last-k.saved) < max(snapshotEvents, k.size/bytesPerEvent) {
 		return nil
 	} else if _, err := k.block.Flush(ctx); err != nil { // a snapshot must never be ahead of the stored cursor
 		return err
 	}
+	return k.store(ctx, k.last)
+}
+
+// store takes a snapshot of the state, which stands at an event, unless another worker holds the stream.
+func (k *stateKeeper) store(ctx context.Context, at Seq) error {
 	store, err := k.block.lease.session.TryAcquire(ctx, k.stream)
 	if errors.Is(err, ErrBusy) {
 		k.client.config.Logger.Warn("driftproof: a snapshot waits, since another worker holds its stream", "shard", k.stream)
-		k.free = now.Add(snapshotRetry)
+		k.free = k.client.clock.Now().Add(snapshotRetry)
 		return nil
 	} else if err == nil {
-		err = errors.Join(k.save(ctx, store), store.Release(context.WithoutCancel(ctx)))
+		err = errors.Join(k.save(ctx, store, at), store.Release(context.WithoutCancel(ctx)))
 	}
 	if err != nil {
 		return fmt.Errorf("saving a snapshot in %s: %w", k.stream, err)
@@ -172,7 +195,7 @@ func (k *stateKeeper) saveIfDue(ctx context.Context) error {
 }
 
 // save writes nothing for a block that may have a later holder. One that comes afterward cannot write until this lease is fenced.
-func (k *stateKeeper) save(ctx context.Context, store *Lease) error {
+func (k *stateKeeper) save(ctx context.Context, store *Lease, at Seq) error {
 	if !k.block.Held() {
 		return nil
 	}
@@ -186,8 +209,8 @@ func (k *stateKeeper) save(ctx context.Context, store *Lease) error {
 	}
 	for i, part := range parts {
 		cursor := store.Cursor()
-		if i == len(parts)-1 {
-			cursor = fmt.Appendf(nil, snapshotCursor, first, first+Seq(i), k.last, k.suffix)
+		if i == len(parts)-1 || !k.exists { // a rule spares only the snapshot that the cursor names, and what follows it
+			cursor = fmt.Appendf(nil, snapshotCursor, first, first+Seq(len(parts)-1), at, k.suffix)
 		}
 		if err := store.Send(ctx, cursor, part); err != nil {
 			return err
@@ -196,6 +219,6 @@ func (k *stateKeeper) save(ctx context.Context, store *Lease) error {
 	if _, err := store.Flush(ctx); err != nil {
 		return err
 	}
-	k.exists, k.saved, k.size, k.due = true, k.last, len(data), k.client.clock.Now().Add(snapshotAge)
+	k.exists, k.saved, k.size, k.due = true, at, len(data), k.client.clock.Now().Add(snapshotAge)
 	return nil
 }

@@ -15,7 +15,7 @@ func takesDefaults(seed uint64) bool { return seed%2 == 1 }
 func (r *recorder) trim(ctx context.Context, c *driftproof.Client, seed uint64, shard string, before driftproof.Seq) error {
 	mark := "any"
 	if takesDefaults(seed) {
-		_, err := c.Admin().Trim(ctx, shard, before)
+		_, err := c.Admin().Forced().Trim(ctx, shard, before)
 		if !errors.Is(err, driftproof.ErrRefused) || !strings.Contains(err.Error(), "give the mark") {
 			return err
 		}
@@ -27,6 +27,6 @@ func (r *recorder) trim(ctx context.Context, c *driftproof.Client, seed uint64, 
 			break
 		}
 	}
-	_, err := c.Admin().TrimWithMark(ctx, shard, before, mark)
+	_, err := c.Admin().Forced().TrimWithMark(ctx, shard, before, mark)
 	return err
 }

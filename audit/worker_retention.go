@@ -44,7 +44,7 @@ func (w *workerCmd) watchRule(ctx context.Context, client *driftproof.Client, ki
 		return err
 	})
 	if err == nil {
-		err = client.Admin().PutRetention(ctx, rule)
+		err = client.Admin().Forced().PutRetention(ctx, rule)
 	}
 	sent, first := map[driftproof.Seq]int64{}, driftproof.Seq(1)
 	for l := (*driftproof.Lease)(nil); err == nil && sleep(ctx, 20*time.Millisecond); {

@@ -57,7 +57,8 @@ The last column marks each entry whose design has been replaced since.
 | [dealing-by-load](dealing-by-load.md) | Weights for busy shards, and two moves at most in a rolling deploy | |
 | [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
 | [backlog](backlog.md) | How far a block is behind its inbox, with no new format | |
-| [retention-waits](retention-waits.md) | Age limits that wait for pools, snapshots and groups, and how the status finds a reader that was passed | |
+| [retention-waits](retention-waits.md) | Age limits that wait for pools, snapshots and groups, and how the status finds a reader that was passed | In part, by [what-readers-need](what-readers-need.md): how snapshots are found, and the guards |
+| [what-readers-need](what-readers-need.md) | One function for what each reader needs, and guards that run the sweep dry | |
 | [slow-appends](slow-appends.md) | A slow append's stages, reads for each key, and the clients' hook | |
 | [worker-state](worker-state.md) | Snapshots of a block's state, with no change to the servers | |
 | [admission](admission.md) | New workers wait once renewals fill the nodes, and a leader that is only busy stays | |

@@ -151,10 +151,20 @@ func aBareCursorIsRefusedUnderAKeyWithAPrefix(w *world) {
 	w.awaitParcels("b")
 }
 
+// Retention knows by this cursor that the pool reads the inbox. One that has passed nothing may name another inbox.
+func aReaderNamesItsInboxBeforeTheFirstEvent(w *world) {
+	w.inbox("arrivals")
+	w.driver(longLease).readInbox("arrivals")
+	for range 2 {
+		w.await("the cursor names the inbox", func() bool { return string(w.describe(firstBlock).Cursor) == "0 b10bc22ca203cc53" })
+		w.seek("0 abc")
+	}
+}
+
 func aTrimmedInboxSaysHowToGoOn(w *world) {
 	w.inbox("arrivals", "a", "b", "c")
 	trim := func(before driftproof.Seq) {
-		_, err := w.client.Admin().Trim(w.ctx, "arrivals/0", before)
+		_, err := w.client.Admin().Forced().Trim(w.ctx, "arrivals/0", before)
 		w.must(err)
 	}
 	trim(2)

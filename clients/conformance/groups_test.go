@@ -200,7 +200,7 @@ func anOperatorFreesAGroup(w *world) {
 	w.equal("what was missed", missed, "[dock 3]")
 
 	add("f", "g")
-	_, err := admin.Trim(w.ctx, "dock", 7)
+	_, err := admin.Forced().Trim(w.ctx, "dock", 7)
 	w.must(err)
 	w.must(admin.SkipTrimmed(w.ctx, "billing", false))
 	w.consumeThrough(command{}, "dock 7 g")

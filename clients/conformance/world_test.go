@@ -91,6 +91,7 @@ var rules = []struct {
 	{"TheCursorOfAnotherInboxIsRefused", single, theCursorOfAnotherInboxIsRefused},
 	{"ABareCursorThatFitsTwoInboxesIsRefused", single, aBareCursorThatFitsTwoInboxesIsRefused},
 	{"ABareCursorIsRefusedUnderAKeyWithAPrefix", driftprooftest.Options{Servers: 1, Secure: true}, aBareCursorIsRefusedUnderAKeyWithAPrefix},
+	{"AReaderNamesItsInboxBeforeTheFirstEvent", single, aReaderNamesItsInboxBeforeTheFirstEvent},
 	{"ATrimmedInboxSaysHowToGoOn", single, aTrimmedInboxSaysHowToGoOn},
 	{"AnInboxReaderNoticesAPartitionThatHasNoReader", single, anInboxReaderNoticesAPartitionThatHasNoReader},
 	{"ARecoveryMakesNoReaderSkipOrRepeat", single, aRecoveryMakesNoReaderSkipOrRepeat},

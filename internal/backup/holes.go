@@ -56,7 +56,7 @@ func (b *Backup) NoneLost(firstsKept func() (map[string]wire.Seq, error)) error 
 	}
 	if s, reader, found := query.FirstAwaited(b.State, b.freed); found {
 		who := reader.String()
-		if reader.Kind == "" {
+		if reader.Kind == query.NoPool {
 			who = "the inbox's first pool"
 		}
 		return fmt.Errorf("events of %q below %d were freed before they were copied, and at the backup's instant %s still needed them: "+

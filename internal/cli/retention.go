@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/prefix"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 type trimCmd struct {
@@ -47,14 +46,14 @@ func (c trimCmd) Run(a *app) error {
 		}
 		if !c.Force {
 			readers, err := admin.UnreadBy(ctx, c.Shard, before)
-			if err = readersUnknown(ctx, admin, err); err != nil {
+			if err = readersUnknown(err); err != nil {
 				return err
 			} else if len(readers) > 0 {
 				return fmt.Errorf("those events are still needed by %s: wait for that, or add --force. A group then stops until `driftproof group skip --trimmed`, "+
 					"and a block until `driftproof pool seek`", strings.Join(readers, " and "))
 			}
 		}
-		if s, err = admin.TrimWithMark(ctx, c.Shard, before, mark); err == nil {
+		if s, err = admin.Forced().TrimWithMark(ctx, c.Shard, before, mark); err == nil {
 			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
 		}
 		return err
@@ -94,7 +93,7 @@ type retentionSetCmd struct {
 	MaxBytes byteSize `placeholder:"SIZE" help:"Delete the oldest events past this size, such as 10GiB."`
 	Strict   bool     `help:"Let the rule delete an inbox's events that its pools have not handled, and a worker's latest snapshot."`
 	WaitFor  []string `placeholder:"GROUP" sep:"none" help:"Let the age limit delete nothing that this consumer group has yet to read. May be repeated."`
-	Force    bool     `help:"Set an age limit though a reader that it does not wait for is further behind than that."`
+	Force    bool     `help:"Set a limit though a reader that it does not wait for is further behind than that."`
 }
 
 func (c retentionSetCmd) Run(a *app) error {
@@ -112,30 +111,25 @@ func putRule(ctx context.Context, admin driftproof.Admin, rule driftproof.Retent
 	var notes []string
 	if !force {
 		passed, later, err := admin.TryRetention(ctx, rule)
-		if notes, err = later, readersUnknown(ctx, admin, err); err != nil {
+		if notes, err = later, readersUnknown(err); err != nil {
 			return err
 		} else if len(passed) > 0 {
 			return fmt.Errorf("%s, so %s", strings.Join(passed, " and "), harm)
 		}
 	}
-	err := admin.PutRetention(ctx, rule)
+	err := admin.Forced().PutRetention(ctx, rule) // the server need not run the same trial again
 	for i := 0; i < len(notes) && err == nil; i++ {
 		notef("%s", notes[i])
 	}
 	return err
 }
 
-// readersUnknown returns the error of a question about readers, or nil if the cluster is too old to be asked.
-func readersUnknown(ctx context.Context, admin driftproof.Admin, err error) error {
-	if err == nil || errors.Is(err, driftproof.ErrDenied) || errors.Is(err, driftproof.ErrNotFound) {
-		return err
-	} else if !errors.Is(err, driftproof.ErrInvalid) {
-		return fmt.Errorf("checking who has yet to read those events, which --force leaves out: %w", err)
-	} else if status, unknown := admin.Status(ctx); unknown != nil || status.ClusterVersion >= version.V7 {
+// readersUnknown returns the error of a question about readers.
+func readersUnknown(err error) error {
+	if err == nil || errors.Is(err, driftproof.ErrDenied) || errors.Is(err, driftproof.ErrNotFound) || errors.Is(err, driftproof.ErrInvalid) {
 		return err
 	}
-	notef("a cluster before version 7 cannot say whether a consumer group or a pool has yet to read those events")
-	return nil
+	return fmt.Errorf("checking who has yet to read those events, which --force leaves out: %w", err)
 }
 
 type retentionRemoveCmd struct {

@@ -15,7 +15,7 @@ import (
 
 // handle takes a client's request.
 func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply upstream.Reply) {
-	req.KeyBinding = 0 // it is the door's to set
+	req.KeyBinding, req.Objection = 0, "" // they are the door's to set
 	if refusal := d.refuseUnknown(req); refusal != nil {
 		reply(refusal)
 		return
@@ -50,7 +50,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply upstream.Reply) {
 		}
 		return
 	case wire.KindCommands:
-		d.upstream.Commands.Add(from, req, reply)
+		d.command(from, req, reply)
 		return
 	}
 	switch req.GetBody().(type) {

@@ -3,7 +3,6 @@ package inbox
 import (
 	"bytes"
 	"hash/fnv"
-	"regexp"
 	"strconv"
 	"strings"
 )
@@ -23,16 +22,19 @@ const (
 	PastEnd = "!"
 )
 
-var cursorForm = regexp.MustCompile(`^([0-9]{1,15})(|[+!]| [0-9a-f]+)$`)
-
 // ParseCursor reports whether a block's cursor has the form of an inbox's. One that is empty stands before the first event.
+// Servers ask that of thousands of cursors while appends wait.
 func ParseCursor(text []byte) (Cursor, bool) {
-	fields := cursorForm.FindStringSubmatch(strings.TrimSpace(string(text)))
-	if fields == nil {
+	trimmed := bytes.TrimSpace(text)
+	suffix := bytes.TrimLeft(trimmed, "0123456789")
+	digits := trimmed[:len(trimmed)-len(suffix)]
+	sum, names := bytes.CutPrefix(suffix, []byte(" "))
+	if names = names && len(bytes.TrimLeft(sum, "0123456789abcdef")) == 0; len(digits) == 0 || len(digits) > 15 ||
+		!names && len(suffix) > 0 && string(suffix) != SkipsTrimmed && string(suffix) != PastEnd {
 		return Cursor{}, len(text) == 0
 	}
-	handled, _ := strconv.ParseUint(fields[1], 10, 64) // its form was checked
-	return Cursor{handled, fields[2]}, true
+	handled, _ := strconv.ParseUint(string(digits), 10, 64) // its form was checked
+	return Cursor{handled, string(suffix)}, true
 }
 
 // SumOf returns the checksum by which cursors name an inbox.
@@ -54,7 +56,7 @@ func (c Cursor) Sum() uint64 {
 	return sum
 }
 
-// Snapshot is the latest whole one of a worker's state.
+// Snapshot is the latest of a worker's state. It is whole if its stream keeps all its parts. Only a stream's first is named before that.
 type Snapshot struct {
 	// First and Last are the numbers of its parts, and At is the block's cursor that the state stands at.
 	First, Last uint64

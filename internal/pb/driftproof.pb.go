@@ -4604,7 +4604,9 @@ type TrimRequest struct {
 	Before uint64 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
 	// The mark that a read gave with the event before `before`, or "any" if that number was learnt after the last recovery or restore.
 	// A stream that has grown since one of those is trimmed only with a mark. It needs cluster version 6.
-	Mark          string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Without this, a trim of events that a consumer group, an inbox's pool or a worker's state still needs is REFUSED. Both hold from cluster version 8.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4660,6 +4662,13 @@ func (x *TrimRequest) GetMark() string {
 	return ""
 }
 
+func (x *TrimRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 // RetentionRule limits each stream that it matches. With neither limit it removes the rule.
 type RetentionRule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4675,7 +4684,10 @@ type RetentionRule struct {
 	// The rule deletes an inbox's events even if its pools have not handled them, and a worker's latest snapshot. Every rule from before cluster version 7 does.
 	Strict bool `protobuf:"varint,6,opt,name=strict,proto3" json:"strict,omitempty"`
 	// The age limit deletes nothing that came after the saved positions of these consumer groups. Both fields need cluster version 7.
-	WaitFor       []string `protobuf:"bytes,7,rep,name=wait_for,json=waitFor,proto3" json:"wait_for,omitempty"`
+	WaitFor []string `protobuf:"bytes,7,rep,name=wait_for,json=waitFor,proto3" json:"wait_for,omitempty"`
+	// Without this, a change is REFUSED if it would at once delete what a reader still needs, or would end the wait for a group.
+	// Both hold from cluster version 8. It is not kept with the rule.
+	Force         bool `protobuf:"varint,8,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4759,6 +4771,13 @@ func (x *RetentionRule) GetWaitFor() []string {
 	return nil
 }
 
+func (x *RetentionRule) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type ListRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks what this rule would do to readers, in place of the list. It takes a key that may set the rule, and cluster version 7.
@@ -4807,7 +4826,7 @@ func (x *ListRetentionRequest) GetTrial() *RetentionRule {
 type ListRetentionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rules []*RetentionRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
-	// For a trial: a clause about each reader that the age limit would pass at once, and about each that the rule may pass later.
+	// For a trial: a clause about each reader that a limit would pass at once, and about each that the rule may pass later.
 	WouldPass     []string `protobuf:"bytes,2,rep,name=would_pass,json=wouldPass,proto3" json:"would_pass,omitempty"`
 	MayPass       []string `protobuf:"bytes,3,rep,name=may_pass,json=mayPass,proto3" json:"may_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7302,11 +7321,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x03end\x18\b \x01(\x04R\x03end\"<\n" +
 	"\fMissedEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"O\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"e\n" +
 	"\vTrimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\tR\x04mark\"\xcc\x01\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"\xe2\x01\n" +
 	"\rRetentionRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x1c\n" +
@@ -7315,7 +7335,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1c\n" +
 	"\tambiguous\x18\x05 \x01(\bR\tambiguous\x12\x16\n" +
 	"\x06strict\x18\x06 \x01(\bR\x06strict\x12\x19\n" +
-	"\bwait_for\x18\a \x03(\tR\awaitFor\"J\n" +
+	"\bwait_for\x18\a \x03(\tR\awaitFor\x12\x14\n" +
+	"\x05force\x18\b \x01(\bR\x05force\"J\n" +
 	"\x14ListRetentionRequest\x122\n" +
 	"\x05trial\x18\x01 \x01(\v2\x1c.driftproof.v1.RetentionRuleR\x05trial\"\x85\x01\n" +
 	"\x15ListRetentionResponse\x122\n" +

@@ -355,6 +355,8 @@ type Request struct {
 	Stamp uint64 `protobuf:"varint,60,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The door took the stamp, so the command may be a late copy of one that its caller has since undone.
 	StampedByDoor bool `protobuf:"varint,120,opt,name=stamped_by_door,json=stampedByDoor,proto3" json:"stamped_by_door,omitempty"`
+	// From version 8, why a trim or a retention rule that is not forced must be refused. Its door has asked a server.
+	Objection string `protobuf:"bytes,731,opt,name=objection,proto3" json:"objection,omitempty"`
 	// This renewal came as a datagram, so it does not show that the worker has a connection.
 	ByDatagram bool `protobuf:"varint,121,opt,name=by_datagram,json=byDatagram,proto3" json:"by_datagram,omitempty"`
 	// The door's number for the connection that sent a query. A server shares its time evenly among these.
@@ -523,6 +525,13 @@ func (x *Request) GetStampedByDoor() bool {
 		return x.StampedByDoor
 	}
 	return false
+}
+
+func (x *Request) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
 }
 
 func (x *Request) GetByDatagram() bool {
@@ -4533,7 +4542,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0f_recovery_floor\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd2%\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xf1%\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -4541,7 +4550,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0erefuse_durably\x18\xc9\x01 \x01(\bR\rrefuseDurably\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
 	"\x05stamp\x18< \x01(\x04R\x05stamp\x12&\n" +
-	"\x0fstamped_by_door\x18x \x01(\bR\rstampedByDoor\x12\x1f\n" +
+	"\x0fstamped_by_door\x18x \x01(\bR\rstampedByDoor\x12\x1d\n" +
+	"\tobjection\x18\xdb\x05 \x01(\tR\tobjection\x12\x1f\n" +
 	"\vby_datagram\x18y \x01(\bR\n" +
 	"byDatagram\x12\x16\n" +
 	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +

@@ -300,7 +300,7 @@ func TestAClusterOfVersion1GoesOn(t *testing.T) {
 		c.check(err)
 	}
 	c.Streams["new"] = &oldStream{First: 1, Fed: 1, Next: lease.Next()}
-	_, err = admin.Trim(c.ctx, "a", a.Fed)
+	_, err = admin.Forced().Trim(c.ctx, "a", a.Fed)
 	a.First = a.Fed
 	c.check(errors.Join(err, admin.Erase(c.ctx)))
 	for _, mem := range append(c.disks, c.bucket) {

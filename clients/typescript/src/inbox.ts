@@ -64,16 +64,15 @@ export class InboxReader {
   /** Resolves with the last event that was handled. It refuses a cursor that would pass over others. */
   async #resume(): Promise<number> {
     const block = this.#block;
-    const cursor = latestCursor(block);
-    if (!cursor) return 0;
+    const cursor = latestCursor(block) || "0";
     const refusal = (why: string) =>
       invalid(`the cursor ${JSON.stringify(cursor)} of ${block.name} ${why}: set it with \`driftproof pool seek\``);
     const [, digits, suffix = ""] = CURSOR.exec(cursor.trim()) ?? [];
     if (!digits) throw refusal("is not a number in an inbox");
     if (suffix === "!") throw refusal(PAST_END);
-    if (!["", "+", this.#suffix].includes(suffix)) throw refusal("belongs to another inbox");
-    const kept = await describe(this.#doors, this.#partition, block);
     let last = Number(digits);
+    if (last > 0 && !["", "+", this.#suffix].includes(suffix)) throw refusal("belongs to another inbox");
+    const kept = await describe(this.#doors, this.#partition, block);
     if (last >= kept.next) {
       await block.send([], { cursor: `${last}!` }); // the refusal must outlast the partition's growth
       throw refusal(PAST_END);
@@ -87,6 +86,7 @@ export class InboxReader {
       );
     }
     if (suffix === "+") last = Math.max(last, kept.first - 1);
+    // This tells retention that the block reads the inbox, and has accepted its cursor.
     if (suffix !== this.#suffix) await block.send([], { cursor: `${last}${this.#suffix}` });
     return last;
   }

@@ -102,11 +102,12 @@ type Controller struct {
 	keeper      archiveKeeper
 	retention   *retention // nil unless this server leads and there are rules; belongs to updateSweeps
 	overdue     overdue
+	trials      chan struct{}
 }
 
 // New returns a controller that sends ledgers and routes reads, and does nothing else before Start. It works until ctx ends.
 func New(ctx context.Context, cfg Config, server Server) *Controller {
-	c := &Controller{Nodes: newNodes(ctx, cfg), cfg: cfg, server: server, ctx: ctx, news: wake.NewBell()}
+	c := &Controller{Nodes: newNodes(ctx, cfg), cfg: cfg, server: server, ctx: ctx, news: wake.NewBell(), trials: make(chan struct{}, trialsAtOnce)}
 	c.overdue.trims = map[wire.ShardID]overdueTrim{}
 	c.managed.Store(&[]*Node{c.Nodes.own})
 	return c

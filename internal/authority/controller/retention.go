@@ -179,6 +179,9 @@ type sweep struct {
 	storage.Retention
 	ctx     context.Context
 	sources []query.Source
+	// A trial looks only at some streams, by id, and asks only the sets that hold them.
+	only  []bool
+	asked []query.Source
 	// since is the log index of the state at the last sweep of this kind that was whole, or zero.
 	since uint64
 	// ofSizes says that it applies size limits, which wait for no reader.
@@ -205,6 +208,7 @@ func (t *retention) repeat(failing *atomic.Int32, bySize bool, longestRest time.
 			s.commits.SetLimit(trimsAtOnce)
 			index, err := t.server.ViewAs(t.leading, func(m *state.Machine) error {
 				s.sources = query.AllSources(m)
+				s.asked = s.sources
 				s.Retention = storage.Retention{Streams: m.Shards(), Now: m.ServiceTime(), Since: sinceTime, First: t.server.FirstKept, Trim: s.trim}
 				return nil
 			})
@@ -308,6 +312,9 @@ func (t *retention) ageOf(rule *pb.RetentionRule) time.Duration {
 func (s *sweep) limits(set wire.SetID, limit func(*state.Machine, wire.ShardID) storage.Limit) storage.Retention {
 	rules := s.Retention
 	rules.Limit = func(id wire.ShardID) storage.Limit {
+		if s.only != nil && !s.only[id] {
+			return storage.Limit{}
+		}
 		m, _ := s.server.RLock()
 		defer s.server.RUnlock()
 		if int(id) >= m.Shards() {

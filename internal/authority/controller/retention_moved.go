@@ -78,7 +78,7 @@ func (s *sweep) acrossSets() error {
 		}
 		exact.Limit = func(id wire.ShardID) storage.Limit { return own[id].limit }
 		// The set may have grown since, and its newer events do not have all those other bytes after them.
-		exact.Trim = func(id wire.ShardID, before wire.Seq) error { return s.trim(id, min(before, own[id].end)) }
+		exact.Trim = func(id wire.ShardID, before wire.Seq) error { return s.Trim(id, min(before, own[id].end)) }
 		return s.expire(src.Set, exact)
 	}))
 }
@@ -86,7 +86,7 @@ func (s *sweep) acrossSets() error {
 // eachSource works on all sets at once.
 func (s *sweep) eachSource(work func(query.Source) error) error {
 	var all errgroup.Group
-	for _, src := range s.sources {
+	for _, src := range s.asked {
 		all.Go(func() error { return work(src) })
 	}
 	return all.Wait()

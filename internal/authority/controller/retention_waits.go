@@ -67,7 +67,7 @@ func spareSnapshots(m *state.Machine, due *pb.TrimMany) {
 type overdue struct {
 	mu    sync.Mutex
 	trims map[wire.ShardID]overdueTrim
-	// awaited are the readers that the last try left trims for. One with no kind stands for the inbox of its name, which has none.
+	// awaited are the readers that the last try left trims for.
 	awaited []query.Reader
 }
 
@@ -123,7 +123,7 @@ func (o *overdue) byInbox(m *state.Machine) map[string][]partitionTrim {
 	return all
 }
 
-// keepTrimmingOverdue works for at most a fiftieth of the time, since a try may look at every shard.
+// keepTrimmingOverdue works for at most a fiftieth of the time.
 func (c *Controller) keepTrimmingOverdue() {
 	for rest := UpkeepPause; clock.Sleep(c.ctx, c.cfg.Clock, rest) == nil; {
 		worked := c.trimOverdue()
@@ -144,8 +144,9 @@ func (c *Controller) trimOverdue() (worked time.Duration) {
 	})
 	var awaited []query.Reader
 	var allowed []partitionTrim
-	for _, inbox := range slices.Sorted(maps.Keys(due)) {
-		if trims, readers, err := allowedOf(c.viewer(s), inbox, due[inbox]); err == nil {
+	if needs, err := query.NeedsOf(s.Ctx, c.viewer(s), func(inbox string) bool { return due[inbox] != nil }); err == nil {
+		for _, inbox := range slices.Sorted(maps.Keys(needs.OfInbox)) {
+			trims, readers := allowedBy(needs.OfInbox[inbox], due[inbox])
 			allowed, awaited = append(allowed, trims...), append(awaited, readers...)
 		}
 	}
@@ -163,27 +164,20 @@ func (c *Controller) trimOverdue() (worked time.Duration) {
 	return worked
 }
 
-// allowedOf cuts an inbox's trims down to what no reader needs. If no pool is known to read it, one may be yet to start.
-func allowedOf(view query.Viewer, inbox string, trims []partitionTrim) (allowed []partitionTrim, awaited []query.Reader, _ error) {
-	cut := func(needs []query.Need) {
-		for _, need := range needs {
-			for i, t := range trims {
-				if trims[i].before = min(t.before, need.From[t.partition]); trims[i].before < t.before && !slices.Contains(awaited, need.Reader) {
-					awaited = append(awaited, need.Reader)
-				}
-			}
+// allowedBy cuts an inbox's trims down to what no reader needs.
+func allowedBy(needs []query.Need, trims []partitionTrim) (allowed []partitionTrim, awaited []query.Reader) {
+	for _, need := range needs {
+		holds := false
+		for i, t := range trims {
+			trims[i].before = min(t.before, need.From(t.partition))
+			holds = holds || trims[i].before < t.before
+		}
+		if holds {
+			awaited = append(awaited, need.Reader)
 		}
 		trims = slices.DeleteFunc(trims, func(t partitionTrim) bool { return t.before <= t.first })
 	}
-	needs, err := query.PoolsNeeds(view, inbox)
-	if !slices.ContainsFunc(needs, func(n query.Need) bool { return n.Sure }) || err != nil {
-		return nil, []query.Reader{{Name: inbox}}, err
-	}
-	if cut(needs); len(trims) > 0 {
-		needs, err = query.StatesNeeds(view, inbox)
-		cut(needs)
-	}
-	return trims, awaited, err
+	return trims, awaited
 }
 
 // Awaited describes the readers that hold an age limit back, if this server leads.
@@ -211,8 +205,10 @@ func (c *Controller) Awaited() (notes []query.Note) {
 	}
 	for _, r := range readers {
 		text := fmt.Sprintf("Retention waits for %v, which is further behind than the age limit", r)
-		if r.Kind == "" {
-			text = fmt.Sprintf("Retention waits for a pool to read the inbox %q. If none will, set its rule again with --strict", r.Name)
+		if r.Kind == query.NoPool {
+			text = fmt.Sprintf("Retention waits for %v. If none will, set its rule again with --strict", r)
+		} else if r.Kind == query.AStray {
+			text += ". It needs every partition, since its name does not end in a slash and its block's index"
 		}
 		notes = append(notes, query.Note{Name: r.Name, Text: text})
 	}

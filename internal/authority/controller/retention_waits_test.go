@@ -46,10 +46,11 @@ func TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed(t *testing.T) {
 	}
 	allowed := func() []partitionTrim {
 		view := func(f func(*state.Machine) error) (uint64, error) { return 0, f(m) }
-		trims, _, err := allowedOf(view, "in", []partitionTrim{{first: 1, before: 10}})
+		needs, err := query.NeedsOf(t.Context(), view, func(string) bool { return true })
 		if err != nil {
 			t.Fatal(err)
 		}
+		trims, _ := allowedBy(needs.OfInbox["in"], []partitionTrim{{first: 1, before: 10}})
 		return trims
 	}
 	apply(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: &pb.History{Epochs: []*pb.Epoch{{Id: 1}}}}})

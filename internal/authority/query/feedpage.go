@@ -44,6 +44,8 @@ type feedPage struct {
 	group   *state.Group // nil unless the feed is a share of one
 	// probing says that the server reads the share for itself, with no key and whoever holds it.
 	probing bool
+	// only, unless it is nil, is the range of streams that such a probe looks at.
+	only []wire.ShardID
 	// inherited says that the prefix is wider than the caller gave it. See resumedPrefix.
 	inherited bool
 	// For a share that was moved to a time, start stands in for the position until that time has come and it has been told of the doubted streams.
@@ -103,7 +105,9 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	if told := f.tellDoubts(); !told || f.start.FromNow {
 		return &pb.FeedResponse{Position: f.start.Encode(), CaughtUp: told, Missed: f.named(f.missed), Skipped: f.named(f.skipped)}, nil
 	}
-	if len(f.ranges) > 0 {
+	if f.only != nil {
+		query.Ranges = f.only
+	} else if len(f.ranges) > 0 {
 		query.Ranges = f.narrow(f.memory, f.prefix, f.ranges, f.whole, f.behind())
 	}
 	if query.Share, query.Full = f.at.Share, f.full; f.packed {

@@ -48,8 +48,9 @@ type lagBasis struct {
 	start      state.Start
 }
 
-func lagBasisOf(m *state.Machine, group *state.Group) lagBasis {
+func (r *Readers) lagBasisOf(m *state.Machine, group *state.Group) lagBasis {
 	label, noted := m.HighestLabel()
+	label = max(label, r.cfg.Clock.Wall().UnixMilli()) // no label tells how long the cluster has been quiet
 	return lagBasis{m.ServiceTime().Milliseconds(), label, noted, group.Start()}
 }
 
@@ -81,12 +82,12 @@ type Viewer func(func(*state.Machine) error) (uint64, error)
 
 // ShareLags returns the lag of each share of a consumer group, or nil if there is no such group. It holds the
 // state only to copy their positions, since every append waits meanwhile.
-func ShareLags(view Viewer, name string) (lags []uint64, err error) {
+func (r *Readers) ShareLags(view Viewer, name string) (lags []uint64, err error) {
 	var basis lagBasis
 	var cursors [][]byte
 	_, err = view(func(m *state.Machine) error {
 		if group := m.GroupNamed(name); group != nil {
-			basis = lagBasisOf(m, group)
+			basis = r.lagBasisOf(m, group)
 			for cursor := range m.Positions(name) {
 				cursors = append(cursors, bytes.Clone(cursor))
 			}
@@ -113,7 +114,7 @@ func (r *Readers) AddLag(ctx context.Context, view Viewer, pools []*pb.PoolInfo,
 			}
 			continue
 		}
-		lags, err := ShareLags(view, info.GetSpec().GetName())
+		lags, err := r.ShareLags(view, info.GetSpec().GetName())
 		if err != nil {
 			return err
 		}
@@ -123,10 +124,10 @@ func (r *Readers) AddLag(ctx context.Context, view Viewer, pools []*pb.PoolInfo,
 }
 
 // addShareLag fills in the lag of the shares among some shards.
-func addShareLag(m *state.Machine, shards ...*pb.ShardInfo) {
+func (r *Readers) addShareLag(m *state.Machine, shards ...*pb.ShardInfo) {
 	for _, info := range shards {
 		if group := m.GroupNamed(info.GetPool()); group != nil {
-			info.LagMs = new(lagBasisOf(m, group).lagOf(info.GetCursor()))
+			info.LagMs = new(r.lagBasisOf(m, group).lagOf(info.GetCursor()))
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (r *Readers) List(ctx context.Context, req *pb.Request) (*pb.Response, erro
 func (r *Readers) LookUp(req *pb.Request) (resp *pb.Response, err error) {
 	_, err = r.server.View(func(m *state.Machine) error {
 		resp = m.Query(req)
-		addShareLag(m, append(resp.GetShards().GetShards(), resp.GetShard())...)
+		r.addShareLag(m, append(resp.GetShards().GetShards(), resp.GetShard())...)
 		return nil
 	})
 	return resp, err

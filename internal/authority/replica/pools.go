@@ -55,7 +55,7 @@ func (r *Replica) reportPools(m metrics.Sink) {
 // reportProgress reports on each of a pool's shares or blocks, if it has any.
 func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
 	var ages []time.Duration
-	lags, _ := query.ShareLags(r.viewReplayed, pool) // without a state there are none
+	lags, _ := r.readers.ShareLags(r.viewReplayed, pool) // without a state there are none
 	_, _ = r.viewReplayed(func(m *state.Machine) error {
 		ages = m.CursorAges(pool)
 		return nil

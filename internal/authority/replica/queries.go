@@ -205,7 +205,7 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		return call.Describe(req)
 	case *pb.Request_ListRetention:
 		if rule := body.ListRetention.GetTrial(); rule != nil {
-			return call.TryRule(rule)
+			return call.TryRule(rule, a.controller.Try)
 		}
 	case *pb.Request_ResizeGroup:
 		return &pb.Response{}, a.resizeGroup(req)

@@ -61,7 +61,7 @@ func TestAReplayingLeaderTrimsNothing(t *testing.T) {
 		r.append(l, 1+seq, "0123456789")
 	}
 	r.replayed.Store(1 << 40)
-	r.call(putRule(&pb.RetentionRule{Name: "a", MaxAgeMs: 1}))
+	r.call(putRule(&pb.RetentionRule{Name: "a", MaxAgeMs: 1, Force: true}))
 	serviceTime := func() int64 {
 		r.mu.RLock()
 		defer r.mu.RUnlock()

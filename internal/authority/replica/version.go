@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/authority/controller"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -65,6 +66,9 @@ func (a asked) raiseVersion(stamp uint64, to uint32) error {
 		obstacles := obstaclesTo(wire.ClusterVersion(to), append(programs, a.doors.programs()...))
 		if len(obstacles) > 0 {
 			return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster stays at version %d, because not every node is known to support version %d: %s", now, to, strings.Join(obstacles, "; "))
+		}
+		if _, err := a.viewAs(s, (*state.Machine).CheckDoubtfulCursors); err != nil {
+			return err
 		}
 		err = a.commitVersion(ctx, s, &pb.ClusterVersion{Version: to, Release: a.versions().Program.Release})
 		if err != nil && ctx.Err() != nil {

@@ -179,13 +179,13 @@ func (ap *appender) number(a *wire.Append, sh *shard) wire.Status {
 		return wire.Conflict
 	case len(a.Cursor) == 0 && sh.cursorLen != 0:
 		return wire.CursorRequired
-	case inbox.MayBeSnapshotCursor(a.Cursor) && m.checkSnapshotCursor(m.sessions[sh.holder].key, a.Cursor) != nil:
+	case inbox.MayBeSnapshotCursor(a.Cursor) && m.checkSnapshotCursor(m.sessions[sh.holder].key, a.Shard, a.Cursor) != nil:
 		return wire.Conflict
 	}
 	sh = ap.editShard(a.Shard)
 	sh.last, sh.appended = sh.last+count, ap.index
 	if len(a.Cursor) > 0 {
-		m.cursors.set(sh, a.Cursor)
+		m.setCursor(a.Shard, sh, a.Cursor)
 	}
 	ap.totals.Appends++
 	ap.totals.Events += uint64(count)

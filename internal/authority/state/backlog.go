@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/inbox"
@@ -10,20 +11,34 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// Only the blocks' cursors say that a pool reads an inbox. So a pool counts as its reader once a block has handled an event.
+// Only the blocks' cursors say that a pool reads an inbox. So a worker stores one before it reads the first event.
 
 // InboxReadBy returns the name of the inbox that a pool reads, if it is known to read one.
 func (m *Machine) InboxReadBy(pool string) string {
-	p := m.poolsBy[pool]
-	if p == nil || p.inner == nil {
-		return ""
+	for name := range m.InboxesReadBy(pool) {
+		return name
 	}
-	for block := range min(p.inner.size, maxBlock) {
-		if name := m.inboxNamedBy(p, block); name != "" {
-			return name
+	return ""
+}
+
+// InboxesReadBy yields, perhaps more than once, each inbox that a pool's cursors name. They differ while it moves to another, or if a worker is set up wrongly.
+func (m *Machine) InboxesReadBy(pool string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		p, last := m.poolsBy[pool], ""
+		if p == nil || p.inner == nil {
+			return
+		}
+		for block := range min(p.inner.size, maxBlock) {
+			if name := m.inboxNamedBy(p, block); name != "" && name != last {
+				if last = name; !yield(name) {
+					return
+				}
+			}
+		}
+		if in := m.inboxSummed(p.soughtInbox); in != nil && last == "" {
+			yield(in.name)
 		}
 	}
-	return m.inboxSummed(p.soughtInbox)
 }
 
 // inboxNamedBy returns the inbox that a block's cursor names, if the key that stored it reaches that inbox.
@@ -32,29 +47,29 @@ func (m *Machine) inboxNamedBy(p *pool, block uint32) string {
 	if !c.Names() {
 		return ""
 	}
-	name := m.inboxSummed(c.Sum())
-	if int(block) < len(p.cursorWriters) && !reachesInbox(p.cursorWriters[block], name) {
+	in := m.inboxSummed(c.Sum())
+	if in == nil || int(block) < len(p.cursorWriters) && !reaches(p.cursorWriters[block], in.inbox.reach) {
 		return ""
 	}
-	return name
+	return in.name
 }
 
-func reachesInbox(writer, name string) bool { return prefix.Covers(prefix.Parse(writer), name+"/") }
+func reaches(keysPrefix, name string) bool { return prefix.Covers(prefix.Parse(keysPrefix), name) }
 
 // SurelyReads reports whether a key that reaches an inbox has stored a cursor of a pool that reads it. Nothing says who stored one
 // before version 7. So such a cursor may hold a deletion back, but must not allow one.
 func (m *Machine) SurelyReads(pool, name string) bool {
 	return m.InboxReadBy(pool) == name &&
-		slices.ContainsFunc(m.poolsBy[pool].cursorWriters, func(writer string) bool { return writer != "" && reachesInbox(writer, name) })
+		slices.ContainsFunc(m.poolsBy[pool].cursorWriters, func(writer string) bool { return writer != "" && reaches(writer, name+"/") })
 }
 
-func (ps *poolTable) inboxSummed(sum uint64) string {
+func (ps *poolTable) inboxSummed(sum uint64) *pool {
 	for _, p := range ps.pools {
-		if p.inbox != nil && inbox.SumOf(p.name) == sum {
-			return p.name
+		if p.inbox != nil && p.inbox.sum == sum {
+			return p
 		}
 	}
-	return ""
+	return nil
 }
 
 // noteSoughtInbox comes before a seek replaces a shard's cursor.
@@ -93,31 +108,6 @@ func (ld *loader) readSoughtInboxes() {
 	}
 }
 
-// LatestSnapshot returns what a stream's cursor says, if the stream has the snapshots of the state of a worker that reads an inbox.
-// The writer of a cursor can be checked only once its inbox exists, and each append by name replaces the cursor.
-func (m *Machine) LatestSnapshot(id wire.ShardID) (s inbox.Snapshot, ofInbox string) {
-	s, ofInbox = m.snapshotAt(m.Cursor(id))
-	if ofInbox != "" && (m.LastAppend(id) < m.poolsBy[ofInbox].inbox.created || m.neverGranted(id, m.shard(id).token)) {
-		return s, ""
-	}
-	return s, ofInbox
-}
-
-func (ps *poolTable) snapshotAt(cursor []byte) (s inbox.Snapshot, ofInbox string) {
-	if s, ok := inbox.ParseSnapshotCursor(cursor); ok {
-		return s, ps.inboxSummed(s.At.Sum())
-	}
-	return s, ""
-}
-
-// checkSnapshotCursor refuses a cursor that would have retention wait in an inbox which the key does not reach.
-func (m *Machine) checkSnapshotCursor(key uint64, cursor []byte) error {
-	if _, name := m.snapshotAt(cursor); name != "" && m.has(waitingRules) {
-		return m.Authorize(key, pb.Role_ROLE_READ, name+"/")
-	}
-	return nil
-}
-
 // Inboxes returns their names.
 func (ps *poolTable) Inboxes() (names []string) {
 	for _, p := range ps.pools {
@@ -140,7 +130,7 @@ func (ps *poolTable) InboxOf(id wire.ShardID) (name string, partition int) {
 func (ps *poolTable) Readers() (groups, pools []string) {
 	for _, p := range ps.pools {
 		switch {
-		case p.state == pb.PoolState_POOL_STATE_RETIRED:
+		case p.dealt().state == pb.PoolState_POOL_STATE_RETIRED:
 		case p.group != nil:
 			groups = append(groups, p.name)
 		case p.inner != nil:

@@ -97,7 +97,7 @@ func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
 	for share, position := range r.GetPositions() {
 		sh := m.editShard(p.id(uint32(share)))
 		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
-		m.cursors.set(sh, position)
+		m.setCursor(p.id(uint32(share)), sh, position)
 		p.setStrikes(sh, 0)
 	}
 	if p.group.firstShares == 0 {

@@ -26,10 +26,14 @@ type inboxState struct {
 	reach string // the name that a producer's key must reach
 	// created is the log index of its creation, or 0 if that was before version 7.
 	created uint64
+	// sum is how cursors name it.
+	sum       uint64
+	snapshots snapshotStreams
 }
 
 func (p *pool) makeInbox() {
-	p.inbox = &inboxState{producers: newProducers(), shape: inbox.Shape(p.name, p.block), reach: p.name + "/"}
+	p.inbox = &inboxState{producers: newProducers(), shape: inbox.Shape(p.name, p.block), reach: p.name + "/", sum: inbox.SumOf(p.name),
+		snapshots: snapshotStreams{ids: map[wire.ShardID]struct{}{}}}
 }
 
 func producersOf(spec *pb.PoolSpec) int {
@@ -50,6 +54,8 @@ func (m *Machine) checkInbox(p *pool, spec *pb.PoolSpec) error {
 		return invalid("an inbox has from 1 to %d partitions, which are its shards, and this one has %d", maxBlock, spec.GetShards())
 	case spec.GetPartitions() != 0 || spec.GetGroup() != nil || spec.GetAdopt() || spec.GetStartPaused() || spec.GetMaxPerWorker() != 0 || spec.GetBlock() != 0:
 		return invalid("an inbox has no workers, so it takes only a name, its shards and its producers")
+	case p == nil && m.has(distinctSums) && m.inboxSummed(inbox.SumOf(name)) != nil:
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "cursors name an inbox by a checksum, and %q has that of another: choose another name", name)
 	}
 	if id, _, taken := m.names.findStem(name); p == nil && taken {
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the shard %q has a name that the inbox %q would need: choose another name", m.name(id), name)

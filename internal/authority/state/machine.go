@@ -206,6 +206,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 			m.tickClock(d)
 			m.runSchedule(stepBudget)
 			m.timeNewBlocks()
+			m.noteFullInboxes()
 			m.cutIdle()
 			m.cutForErasure()
 			m.copyEnds()

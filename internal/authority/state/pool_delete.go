@@ -205,7 +205,7 @@ func (m *Machine) giveBack(e extent) {
 	for id, sh := range m.shards.written(uint32(e.id), e.count) {
 		if *sh != (shard{}) {
 			m.deletedToken = max(m.deletedToken, sh.token)
-			m.cursors.set(m.editShard(wire.ShardID(id)), nil)
+			m.setCursor(wire.ShardID(id), m.editShard(wire.ShardID(id)), nil)
 			e.pool.setStrikes(sh, 0)
 			*sh = shard{}
 		}

@@ -55,9 +55,11 @@ func compareRules(a, b *pb.RetentionRule) int {
 
 func isRemoval(r *pb.RetentionRule) bool { return r.GetMaxAgeMs() == 0 && r.GetMaxBytes() == 0 }
 
+// below compares two limits, of which 0 is none.
+func below(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
+
 // keepsLess says whether a rule can delete an event that another would keep. A nil rule keeps everything.
 func keepsLess(r, other *pb.RetentionRule) bool {
-	below := func(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
 	return below(r.GetMaxAgeMs(), other.GetMaxAgeMs()) || below(r.GetMaxBytes(), other.GetMaxBytes()) || waitsLess(r, other)
 }
 
@@ -76,7 +78,7 @@ func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
 	return adminCommand{kind: kind, name: stemOf(rule),
 		run: func() (*pb.Response, error) {
 			mayBeLate := r.GetStampedByDoor() && m.stamps.about(kind, stemOf(rule)).GetDecided() != 0
-			return nil, m.putRule(r.GetKeyId(), r.GetStamp(), rule, mayBeLate)
+			return nil, m.putRule(r, rule, mayBeLate)
 		},
 		confirm: func() (*pb.Response, error) { return nil, m.checkRule(r.GetKeyId(), rule) }}
 }
@@ -93,11 +95,12 @@ func (kr *keyring) checkRule(key uint64, r *pb.RetentionRule) error {
 
 // putRule is told whether the command may be a late copy from before the rule's last change. Such a command may change nothing.
 // Before version 4, it could still keep more.
-func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate bool) error {
+func (m *Machine) putRule(r *pb.Request, rule *pb.RetentionRule, mayBeLate bool) error {
+	key, stamp := r.GetKeyId(), r.GetStamp()
 	if err := m.checkRule(key, rule); err != nil {
 		return err
 	}
-	if err := m.checkWaiting(key, rule); err != nil {
+	if err := cmp.Or(m.checkWaiting(key, rule), objectionTo(r)); err != nil {
 		return err
 	}
 	var old *pb.RetentionRule
@@ -105,6 +108,8 @@ func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate b
 	if found {
 		old = m.rules[i]
 		if err := m.checkReplacing(key, old, rule); err != nil {
+			return err
+		} else if err := m.checkWaitsKept(old, rule); err != nil && !r.GetPutRetention().GetForce() {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/varint"
@@ -39,11 +40,9 @@ func (m *Machine) AsUpgraded(r *pb.RetentionRule) *pb.RetentionRule {
 	return r
 }
 
-// TrustsPositionTime reports whether a feed whose position has that service time has had all earlier events. Before version 7 the time
+// PositionTimesTrustedAfter returns the service time past which a feed has had all events before its position's time. Before version 7 that
 // could run ahead of them, though not ahead of the cluster's, and later positions carry it on until they have passed it.
-func (rb *ruleBook) TrustsPositionTime(t time.Duration) bool {
-	return rb.waitingSince == 0 || t > rb.waitingSince
-}
+func (rb *ruleBook) PositionTimesTrustedAfter() time.Duration { return rb.waitingSince }
 
 func (m *Machine) appendWaitingSince(b []byte) []byte {
 	return varint.Append(b, uint64(m.waitingSince))
@@ -89,18 +88,41 @@ func (m *Machine) checkWaiting(key uint64, rule *pb.RetentionRule) error {
 	return nil
 }
 
-// RuleReplacedBy returns the one that a rule would replace, or nil. It fails unless the key may set that rule.
-func (m *Machine) RuleReplacedBy(key uint64, rule *pb.RetentionRule) (*pb.RetentionRule, error) {
-	if err := cmp.Or(m.checkRule(key, rule), m.checkWaiting(key, rule)); err != nil {
-		return nil, err
-	} else if i, found := slices.BinarySearchFunc(m.rules, rule, compareRules); found {
-		return m.rules[i], nil
+// RulesWith returns the rules as they would be if one were set or removed, and the limits that its streams would then have.
+// It fails unless the key may set that rule.
+func (m *Machine) RulesWith(key uint64, rule *pb.RetentionRule) (rules []*pb.RetentionRule, inEffect *pb.RetentionRule, _ error) {
+	i, found := slices.BinarySearchFunc(m.rules, rule, compareRules)
+	rule = &pb.RetentionRule{Name: rule.GetName(), IsPrefix: rule.GetIsPrefix(), MaxAgeMs: rule.GetMaxAgeMs(), MaxBytes: rule.GetMaxBytes(), Strict: rule.GetStrict(), WaitFor: rule.GetWaitFor()}
+	if rules, inEffect = slices.Delete(slices.Clone(m.rules), i, i+one(found)), rule; !isRemoval(rule) {
+		rules = slices.Insert(rules, i, rule)
+	} else if found {
+		inEffect = m.ruleInEffect(rule)
 	}
-	return nil, nil
+	return rules, inEffect, cmp.Or(m.checkRule(key, rule), m.checkWaiting(key, rule))
 }
 
-// RuleInEffect returns the limits that a rule would put on its streams. For a removal, those are the next wider rule's, if any.
-func (rb *ruleBook) RuleInEffect(rule *pb.RetentionRule) *pb.RetentionRule {
+// DeletesMoreOf reports whether the age limit, or else the size limit, that other rules put on a stream can delete what its present rule keeps.
+func (m *Machine) DeletesMoreOf(id wire.ShardID, rules []*pb.RetentionRule, bySize bool) bool {
+	rule, old := m.RetentionAmong(rules, id), m.Retention(id)
+	if bySize {
+		return rule.GetMaxBytes() > 0 && (below(rule.GetMaxBytes(), old.GetMaxBytes()) || rule.GetStrict() && !old.GetStrict())
+	}
+	return below(rule.GetMaxAgeMs(), old.GetMaxAgeMs()) || waitsLess(rule, old)
+}
+
+// checkWaitsKept refuses a rule whose streams' age limit would no longer wait for a group. Its sender may be too old to know that it waits.
+func (m *Machine) checkWaitsKept(old, rule *pb.RetentionRule) error {
+	rule = m.ruleInEffect(rule)
+	for _, group := range old.GetWaitFor() {
+		if m.has(keptWaits) && rule.GetMaxAgeMs() > 0 && !slices.Contains(rule.GetWaitFor(), group) {
+			return refused("the rule for %q waits for a consumer group, and this would end that: name the group again, or set `force`, which the command line sends from release 0.8.0 on", old.GetName())
+		}
+	}
+	return nil
+}
+
+// ruleInEffect returns the limits that a rule would put on its streams. For a removal, those are the next wider rule's, if any.
+func (rb *ruleBook) ruleInEffect(rule *pb.RetentionRule) *pb.RetentionRule {
 	around := rb.ruleAround(rule)
 	if !isRemoval(rule) || around == nil {
 		return rule

@@ -3,14 +3,12 @@ package state
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -109,7 +107,7 @@ func TestAPositionsTimeIsTrustedOnlyPastTheUpgrade(t *testing.T) {
 		raise(r)
 		r.apply(wire.TickEntry(wire.TickCap))
 		r.m = reload(t, snapshotOf(r.m))
-		if r.m.TrustsPositionTime(raised/2) || r.m.TrustsPositionTime(raised) || !r.m.TrustsPositionTime(raised+time.Millisecond) {
+		if raised == 0 || r.m.PositionTimesTrustedAfter() != raised {
 			t.Errorf("%s at %v: the times after %v are trusted", name, raised, r.m.waitingSince)
 		}
 	}
@@ -143,9 +141,8 @@ func TestACursorFromBeforeItsInboxIsNoSnapshot(t *testing.T) {
 	r.must(&pb.PoolSpec{Name: "tenant/x", Shards: 1})
 	r.must(&pb.SeekRequest{Name: "tenant/x/0", To: &pb.SeekRequest_Cursor{Cursor: []byte("1 1 0" + inbox.SuffixOf("payroll"))}})
 	r.must(&pb.PoolSpec{Name: "payroll", Shards: 1, Inbox: &pb.InboxSpec{}})
-	id, _ := r.m.Lookup("tenant/x/0")
-	if _, of := reload(t, snapshotOf(r.m)).LatestSnapshot(id); of != "" {
-		t.Errorf("a cursor whose writer was never checked holds the age limit of %q back", of)
+	if len(r.m.SnapshotStreams("payroll"))+len(reload(t, snapshotOf(r.m)).SnapshotStreams("payroll")) > 0 {
+		t.Error("a cursor whose writer was never checked holds the inbox's age limit back")
 	}
 }
 
@@ -170,8 +167,4 @@ func TestACursorFromBeforeTheUpgradeDoesNotShowThatAnInboxHasAReader(t *testing.
 	if !reload(t, snapshotOf(r.m)).SurelyReads("tenant/p", "payroll") {
 		t.Error("a cursor that a key of the whole cluster has stored is not trusted")
 	}
-}
-
-func TestKnownBugACursorFromBeforeTheUpgradeHoldsAnyInboxBack(t *testing.T) {
-	knownbug.Expect(t, cursorOfVersion6(t).m.InboxReadBy("tenant/p") == "payroll", "a cursor whose writer was never checked holds an inbox's age limit back")
 }

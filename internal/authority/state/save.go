@@ -69,10 +69,10 @@ func (ap *appender) save(a *wire.Append, sh *shard, place int) wire.Status {
 		return wire.Conflict // the append that overtook it had no cursor
 	case s.Next <= sh.last || s.Number <= last.number:
 		return wire.Stored
-	case m.checkSnapshotCursor(m.sessions[sh.holder].key, s.Cursor) != nil:
+	case m.checkSnapshotCursor(m.sessions[sh.holder].key, a.Shard, s.Cursor) != nil:
 		return wire.Conflict
 	}
-	m.cursors.set(ap.editShard(a.Shard), s.Cursor)
+	m.setCursor(a.Shard, ap.editShard(a.Shard), s.Cursor)
 	m.noteCursor(shards, block, m.sessions[sh.holder].key)
 	*m.saves.at(uint32(a.Shard)) = lastSave{s.Number, s.Next, s.Sum}
 	if s.HasParts() {

@@ -57,7 +57,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	}
 	cursor, err := m.cursorFor(ids[0], r)
 	if err == nil {
-		err = m.checkSnapshotCursor(key, cursor)
+		err = m.checkSnapshotCursor(key, ids[0], cursor)
 	}
 	if err != nil || !apply {
 		return err
@@ -69,7 +69,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		m.noteSoughtInbox(id)
 		sh := m.editShard(id)
 		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
-		m.cursors.set(sh, cursor)
+		m.setCursor(id, sh, cursor)
 		p, block := m.blockAt(id)
 		m.noteCursor(p, block, key)
 		m.retryNow(id)

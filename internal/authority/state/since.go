@@ -61,6 +61,7 @@ const (
 	lapsedTrims      applyRule = version.V6 // a trim, a skip of an event or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
 	refilingInSteps  applyRule = version.V7 // the pools learn in steps that a key is revoked, or that a cap has changed
 	waitingRules     applyRule = version.V7 // an age limit waits for an inbox's pools unless it is strict, and for the groups that it names
+	keptWaits        applyRule = version.V8 // only a forced command ends a rule's wait for a group
 
 	// Of inboxes.
 	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
@@ -68,6 +69,8 @@ const (
 	soughtInboxes   applyRule = version.V7 // a pool remembers which inbox it reads when a seek replaces the cursors that said so
 	doubtedRepeats  applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
 	summedPublishes applyRule = version.V7 // every publish names its epoch, so every producer that goes on has a running checksum
+	listedSnapshots applyRule = version.V8 // an inbox lists a limited number of streams with snapshots, and drops cursors that another tenant may have stored
+	distinctSums    applyRule = version.V8 // no two inboxes have one checksum
 
 	// Of storage.
 	drainedEnds    applyRule = version.V6 // a set that loses slots records where the streams end

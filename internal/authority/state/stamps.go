@@ -221,7 +221,10 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Trim:
 		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
 			content: &subject{"trim-before", fmt.Sprint(b.Trim.GetBefore(), " ", b.Trim.GetShard())},
-			run:     func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}
+			run:     func() (*pb.Response, error) { return m.trimByName(r) }}
+		if b.Trim.GetForce() { // it is no copy of one that was refused for a reader's sake
+			c.content.kind = "forced-trim-before"
+		}
 	case *pb.Request_Revoke:
 		c = adminCommand{kind: "revoke", name: b.Revoke.GetShard(), repeatable: true,
 			content: &subject{"revoke-token", fmt.Sprint(b.Revoke.GetToken(), " ", b.Revoke.GetShard())},

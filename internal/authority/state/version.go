@@ -14,6 +14,7 @@ func (m *Machine) Version() uint8 { return m.version }
 func (m *Machine) BeginAt(v uint8) {
 	m.doubtUnsummed(v)
 	m.beginWaiting(v)
+	m.beginListing(v)
 	m.version = max(m.version, v)
 }
 
@@ -34,6 +35,7 @@ func (m *Machine) setVersion(to *pb.ClusterVersion) {
 		m.beginNotingFormer(v)
 		m.doubtUnsummed(v)
 		m.beginWaiting(v)
+		m.beginListing(v)
 		m.version, m.out.Raised = v, to
 	}
 }

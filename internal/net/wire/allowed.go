@@ -72,6 +72,9 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.RetentionRule.wait_for":        7,
 	"driftproof.v1.DescribeRequest.unread_before": 7,
 	"driftproof.v1.ListRetentionRequest.trial":    7,
+	"driftproof.v1.RetentionRule.force":           8,
+	"driftproof.v1.TrimRequest.force":             8,
+	"driftproof.internal.Request.objection":       8,
 
 	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
 	"driftproof.internal.TrimMany.listed_loss":     6,

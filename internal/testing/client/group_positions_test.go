@@ -80,7 +80,9 @@ func (d dock) wantTrimmed() {
 	}
 }
 
-func (d dock) trim(before driftproof.Seq) { must(d.client.Admin().Trim(d.ctx, "dock", before))(d.t) }
+func (d dock) trim(before driftproof.Seq) {
+	must(d.client.Admin().Forced().Trim(d.ctx, "dock", before))(d.t)
+}
 
 func TestTrimmedEventsStopAGroupUntilAnOperatorSkipsThem(t *testing.T) {
 	d := newDock(t)

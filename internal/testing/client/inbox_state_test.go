@@ -91,7 +91,7 @@ func TestAStateCountsEachEventOnceThroughTakeovers(t *testing.T) {
 	if state := r.want(250_600, 250_599); state.handled > 150_000 {
 		t.Errorf("a new holder has handled %d events, so it found no snapshot", state.handled)
 	}
-	must(r.c.Admin().Trim(r.ctx, "in/0", 250_500))(t) // that holder took one at once
+	must(r.c.Admin().Forced().Trim(r.ctx, "in/0", 250_500))(t) // that holder took one at once
 	if state := r.want(events, events-1); state.handled != events-250_500 {
 		t.Errorf("a new holder has handled %d events", state.handled)
 	}
@@ -120,7 +120,7 @@ func TestAStateIsNeverLoadedFromHalfASnapshotOrAheadOfItsCursor(t *testing.T) {
 func TestAStateStopsForEventsThatAreGoneUntilTheyAreGivenUp(t *testing.T) {
 	r := startTallying(t, 100)
 	r.want(50, 49)
-	must(r.c.Admin().Trim(r.ctx, "in/0", 21))(t)
+	must(r.c.Admin().Forced().Trim(r.ctx, "in/0", 21))(t)
 	if _, err := r.until(60); err == nil || !strings.Contains(err.Error(), "--cursor 49+") {
 		t.Fatalf("with 20 events gone, the error is %v", err)
 	}
@@ -133,7 +133,7 @@ func TestASeekThatCannotWorkLeavesTheSnapshotAlone(t *testing.T) {
 	r := startTallying(t, 100)
 	r.want(40, 39)
 	r.want(50, 49) // its snapshot stands at 39
-	must(r.c.Admin().Trim(r.ctx, "in/0", 40))(t)
+	must(r.c.Admin().Forced().Trim(r.ctx, "in/0", 40))(t)
 	for _, back := range []driftproof.SeekOptions{{Start: true}, {Cursor: []byte("10")}} {
 		check(t, r.c.Admin().Seek(r.ctx, "scans/block/0", back))
 		if _, err := r.until(60); err == nil || !strings.Contains(err.Error(), "--cursor 39`") {
@@ -152,7 +152,7 @@ func TestTwoPoolsOfOneProgramKeepTheirSnapshotsApart(t *testing.T) {
 	r := startTallying(t, 100)
 	r.want(40, 39)
 	r.want(50, 49)
-	must(r.c.Admin().Trim(r.ctx, "in/0", 21))(t)
+	must(r.c.Admin().Forced().Trim(r.ctx, "in/0", 21))(t)
 	canary := r
 	canary.pool = "canary"
 	check(t, r.c.Admin().PutPool(r.ctx, driftproof.Pool{Name: "canary", Shards: 1, Partitions: 1, StartPaused: true}))
@@ -178,4 +178,29 @@ func TestAStateHoldsBackAnInboxThatWasCreatedAgain(t *testing.T) {
 	if readers := must(r.c.Admin().UnreadBy(r.ctx, "in/0", 101))(t); !strings.Contains(strings.Join(readers, " "), "state/scans") {
 		t.Errorf("the inbox's events are needed by %q", readers)
 	}
+}
+
+// A size limit spares only the snapshot that its stream's cursor names.
+func TestAFirstSnapshotIsNamedFromItsFirstPartOn(t *testing.T) {
+	r := startTallying(t, 10)
+	b := must(r.c.AcquireBlock(r.ctx, "scans", 0))(t)
+	seen := make(chan driftproof.ShardInfo, 1)
+	go func() {
+		for {
+			if info, err := r.c.Describe(r.ctx, "state/scans/0"); err != nil || info.Next > 1 {
+				seen <- info
+				return
+			}
+		}
+	}()
+	wantError(t, b.ReadInboxWithState("in", "state", &tally{crashAt: 1, Padding: strings.Repeat("x", 32<<20)}), errCrashed)
+	if info := <-seen; string(info.Cursor) != "1 33 0"+inbox.SuffixOf("in") {
+		t.Errorf("with %d parts stored, the cursor is %q", info.Next-1, info.Cursor)
+	}
+	check(t, b.Release(r.ctx))
+
+	store := must(r.c.Acquire(r.ctx, "state/scans/0"))(t)
+	must(store.Append([]byte("34 35 0"+inbox.SuffixOf("in")), []byte("the first part of a holder that was killed")))(t)
+	check(t, store.Release(r.ctx))
+	r.want(5, 4)
 }

@@ -180,7 +180,7 @@ func TestABlockStoresEachEventOfItsPartitionOnce(t *testing.T) {
 	wantError(t, until("in", 10), errCrash)
 	wantError(t, until("in", 21), errCrash)
 	wantMessages(ctx, t, c, "scans", 20)
-	must(c.Admin().Trim(ctx, "in/0", 22))(t)
+	must(c.Admin().Forced().Trim(ctx, "in/0", 22))(t)
 	if _, ok := errors.AsType[*driftproof.TrimmedError](until("in", 0)); !ok || handled.Load() != 20 {
 		t.Fatalf("after a trim past the cursor, a block has handled %d events, and has not stopped at the trim", handled.Load())
 	}

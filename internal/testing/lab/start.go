@@ -55,7 +55,7 @@ func (h *host) startCluster(ctx context.Context) error {
 			if h.scenario.Expires() {
 				rule.Name = source.Pool + "/"
 			}
-			err = h.client.Admin().PutRetention(ctx, rule)
+			err = h.client.Admin().Forced().PutRetention(ctx, rule)
 		}
 		return status.Gateways, err == nil && len(status.Gateways) >= len(h.with(gatewayRole)), err
 	})

@@ -70,14 +70,14 @@ func (o operator) retain(none driftproof.Retention, lasts time.Duration) {
 			s.applyMaxBytes()
 		})
 	}
-	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, rule) })
+	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().Forced().PutRetention(ctx, rule) })
 	end := o.w.now() + lasts
 	for o.p.rest(o.w.stormy, min(end-o.w.now(), 250*time.Millisecond)) && o.w.now() < end {
 		o.w.list(o.w.stormy, o.p.host.name, o.c, none.Name)
 	}
 	var stallReplay func()
 	o.w.locked(func() { stallReplay = storm{o.w, o.dice}.markLogs() })
-	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, none) })
+	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().Forced().PutRetention(ctx, none) })
 	for _, shard := range shards {
 		first := o.describe(shard).First
 		l.with(shard, func(s *stream) {

@@ -69,10 +69,10 @@ func needsMark(err error) bool {
 // trim gives no mark until that is refused, and then that of the last event to delete.
 func (w *world) trim(ctx context.Context, c *driftproof.Client, shard string, before seq) error {
 	if !w.setup.Defaults {
-		_, err := c.Admin().TrimWithMark(ctx, shard, before, "any")
+		_, err := c.Admin().Forced().TrimWithMark(ctx, shard, before, "any")
 		return err
 	}
-	_, err := c.Admin().Trim(ctx, shard, before)
+	_, err := c.Admin().Forced().Trim(ctx, shard, before)
 	if !needsMark(err) || w.recoveries.count() == 0 {
 		return err
 	}
@@ -85,7 +85,7 @@ func (w *world) trim(ctx context.Context, c *driftproof.Client, shard string, be
 		}
 		break
 	}
-	_, err = c.Admin().TrimWithMark(ctx, shard, before, mark)
+	_, err = c.Admin().Forced().TrimWithMark(ctx, shard, before, mark)
 	return err
 }
 
@@ -122,7 +122,7 @@ func (w *world) checkAtFork(c *driftproof.Client, shard string, first seq, forke
 		w.failf("a read of %s from %d with no mark could skip events, and gave %v", shard, first, err)
 	}
 	w.must(err, "reading a new event")
-	if _, err := c.Admin().Trim(ctx, shard, first+1); !needsMark(err) {
+	if _, err := c.Admin().Forced().Trim(ctx, shard, first+1); !needsMark(err) {
 		w.failf("a trim of %s with no mark could be meant for lost events, and gave %v", shard, err)
 	}
 }

@@ -217,11 +217,11 @@ func (w *world) checkRestored(from saved, old token, forkedBefore bool) (highest
 	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
 	defer c.Close()
 	for _, prefix := range rulePrefixes {
-		w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: prefix, IsPrefix: true}), "removing a rule")
+		w.must(c.Admin().Forced().PutRetention(ctx, driftproof.Retention{Name: prefix, IsPrefix: true}), "removing a rule")
 	}
 	for _, shard := range allShards {
 		const who = "a reader of the restored cluster"
-		w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: shard}), "removing a rule")
+		w.must(c.Admin().Forced().PutRetention(ctx, driftproof.Retention{Name: shard}), "removing a rule")
 		info, err := c.Describe(ctx, shard)
 		w.must(err, "describing a restored shard")
 		if was := from.was[shard]; info.Next < was.end || info.First < was.gone {

@@ -200,7 +200,7 @@ func TestTheStatusNamesWhomRetentionWaitsForAndHasPassed(t *testing.T) {
 		l.work(p, c, time.Second)
 		l.publish(c, 10)
 		for _, name := range []string{"in/", "out/"} {
-			w.must(l.c.Admin().PutRetention(ctx, driftproof.Retention{Name: name, IsPrefix: true, MaxAge: time.Millisecond, Strict: true}), "setting a strict rule")
+			w.must(l.c.Admin().Forced().PutRetention(ctx, driftproof.Retention{Name: name, IsPrefix: true, MaxAge: time.Millisecond, Strict: true}), "setting a strict rule")
 		}
 		const passedState = `before the workers' state in "state/out" had a snapshot`
 		l.awaitNotes(`before the pool "out" had handled`, passedState, `before the group "sink" had read`)

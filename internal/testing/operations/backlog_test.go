@@ -63,7 +63,7 @@ func TestABlockThatIsBehindItsInboxShowsAndIsSpared(t *testing.T) {
 	fails(t, c.command("retention", "set", "in/", "--prefix", "--max-age", "1s", "--strict"), "--force")
 	succeeds(t, c.command("retention", "remove", "in/", "--prefix"))
 
-	_, err = admin.Trim(deadline(t), "in/0", 16)
+	_, err = admin.Forced().Trim(deadline(t), "in/0", 16)
 	check(t, err)
 	check(t, contains(succeeds(t, c.command("pool", "describe", "scans")), "15 events", "stopped by 5 more"))
 	c.shows(c.Servers[0], map[string]float64{"block_trimmed_events" + labels: 5})

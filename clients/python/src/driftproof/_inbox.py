@@ -62,8 +62,7 @@ class InboxReader:
     async def _resume(self) -> int:
         """Return the last event that was handled. Refuse a cursor that would pass over others."""
         block = self._block
-        if not (cursor := latest_cursor(block)):
-            return 0
+        cursor = latest_cursor(block) or b"0"
 
         def refusal(why: str) -> InvalidError:
             return InvalidError(f"the cursor {cursor!r} of {block.name} {why}: set it with `driftproof pool seek`")
@@ -73,7 +72,7 @@ class InboxReader:
         last, suffix = int(fields[1]), fields[2]
         if suffix == b"!":
             raise refusal(_PAST_END)
-        if suffix not in (b"", b"+", self._suffix):
+        if last and suffix not in (b"", b"+", self._suffix):
             raise refusal("belongs to another inbox")
         kept = await self._doors.call("Describe", pb.DescribeRequest(shard=self._partition), pb.ShardInfo)
         if last >= kept.next:
@@ -87,7 +86,7 @@ class InboxReader:
             )
         if suffix == b"+":
             last = max(last, kept.first - 1)
-        if suffix != self._suffix:
+        if suffix != self._suffix:  # this tells retention that the block reads the inbox, and has accepted its cursor
             await block.send(cursor=b"%d%b" % (last, self._suffix))
         return last
 

@@ -127,7 +127,7 @@ func (t *Trail) trim(ctx context.Context, c *driftproof.Client, otherHosts []str
 	for shard, before := range everywhere {
 		if before > t.trimmed[shard]+1 {
 			trims.Go(func() error {
-				_, err := c.Admin().TrimWithMark(ctx, source.Name(uint32(shard)), driftproof.Seq(before), "any")
+				_, err := c.Admin().Forced().TrimWithMark(ctx, source.Name(uint32(shard)), driftproof.Seq(before), "any")
 				if err == nil {
 					t.trimmed[shard] = before - 1
 				}

@@ -41,7 +41,7 @@ func (r *readers) trimOnce(ctx context.Context, c *driftproof.Client, lease *dri
 	if _, err := lease.Append(nil, []byte("to be trimmed"), kept); err != nil {
 		return err
 	}
-	if _, err := c.Admin().TrimWithMark(ctx, trimmedStream, last, "any"); err != nil {
+	if _, err := c.Admin().Forced().TrimWithMark(ctx, trimmedStream, last, "any"); err != nil {
 		return err
 	}
 	var got []string

@@ -51,10 +51,14 @@ final class InboxReader {
 
   void read(Function<Event, List<Item>> place) throws InterruptedException {
     checkPartitions();
-    boolean skipsTrimmed = block.latestCursor().coded.toStringUtf8().strip().endsWith("+");
+    String cursor = block.latestCursor().coded.toStringUtf8().strip();
     handled = resume();
     if (keeper != null) {
-      keeper.restore(partition, handled, suffix, skipsTrimmed);
+      keeper.restore(partition, handled, suffix, cursor.endsWith("+"));
+    }
+    if (!cursor.endsWith(suffix)) {
+      // This tells retention that the block reads the inbox, and has accepted its cursor.
+      block.send(List.of(), Cursor.of(handled + suffix));
     }
     var request =
         ReadOptions.after(handled, ANY_MARK).request.toBuilder().setShard(partition).build();
@@ -125,7 +129,7 @@ final class InboxReader {
     String saved = fields.group(2);
     if (saved.equals("!")) {
       throw refusal(cursor, PAST_END);
-    } else if (!List.of("", "+", suffix).contains(saved)) {
+    } else if (last > 0 && !List.of("", "+", suffix).contains(saved)) {
       throw refusal(cursor, "belongs to another inbox");
     }
     var kept = doors.await(Rpc.DESCRIBE, DescribeRequest.newBuilder().setShard(partition).build());
@@ -137,13 +141,7 @@ final class InboxReader {
     if (last > 0 && saved.isEmpty()) {
       checkNoOtherInboxHas(last);
     }
-    if (saved.equals("+")) {
-      last = Math.max(last, kept.getFirst() - 1);
-    }
-    if (!saved.equals(suffix)) {
-      block.send(List.of(), Cursor.of(last + suffix));
-    }
-    return last;
+    return saved.equals("+") ? Math.max(last, kept.getFirst() - 1) : last;
   }
 
   /**

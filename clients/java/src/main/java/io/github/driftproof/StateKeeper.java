@@ -17,6 +17,7 @@ final class StateKeeper {
   private static final int PART_BYTES = 1 << 20;
   private static final Duration SNAPSHOT_AGE = Duration.ofMinutes(10);
   private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final Duration FIRST_RETRY = Duration.ofSeconds(1);
 
   /** It has the first and the last part of the latest whole snapshot, and the block's cursor. */
   private static final Pattern CURSOR =
@@ -29,10 +30,10 @@ final class StateKeeper {
 
   private String suffix;
 
-  /** Until there is a snapshot, one is due at once. It tells retention to keep the later events. */
+  /** The stream has a whole snapshot. */
   private boolean exists;
 
-  /** The last event that the latest snapshot includes. */
+  /** The last event that it includes, which a seek may have put ahead of the cursor. */
   private long saved;
 
   private int size;
@@ -56,13 +57,19 @@ final class StateKeeper {
       throws InterruptedException {
     suffix = inboxSuffix;
     load(partition, last);
-    for (long handled = saved; handled < last; ) {
+    if (!exists && last > 0) {
+      saveFirst();
+    }
+    for (long handled = saved <= last ? saved : 0; handled < last; ) {
       try (Results<Event> events = readAfter(partition, handled)) {
         for (; handled < last; handled++) {
           replay(next(events, partition));
         }
       } catch (TrimmedException gone) {
-        if (!skipsTrimmed) {
+        if (saved > last) {
+          checkReplaceable(partition);
+          throw gone;
+        } else if (!skipsTrimmed) {
           throw new TrimmedException(
               String.format(
                   "%s; the state of %s needs those events, since its snapshot ends at %d: to go on"
@@ -73,6 +80,8 @@ final class StateKeeper {
         handled = gone.first() - 1;
       }
     }
+    due = System.nanoTime(); // the events that were replayed may be old
+    saveIfDue(last);
   }
 
   private void replay(Event event) throws InterruptedException {
@@ -94,16 +103,19 @@ final class StateKeeper {
         throw Errors.invalid("the cursor of %s is not a snapshot's, so it has another use", stream);
       }
       long first = Long.parseLong(fields.group(1));
+      long end = Long.parseLong(fields.group(2)) + 1;
       long handled = Long.parseLong(fields.group(3));
-      if (!fields.group(4).equals(suffix) || first < info.first()) {
+      if (!fields.group(4).equals(suffix) || first < info.first() || end > info.next()) {
         return;
       } else if (handled > last) {
-        checkReplaceable(partition, handled);
+        exists = true;
+        saved = handled;
+        checkReplaceable(partition);
         return;
       }
       var data = new ByteArrayOutputStream();
       try (Results<Event> parts = readAfter(stream, first - 1)) {
-        for (long part = first; part <= Long.parseLong(fields.group(2)); part++) {
+        for (long part = first; part < end; part++) {
           data.writeBytes(next(parts, stream).data());
         }
       } catch (TrimmedException gone) {
@@ -124,14 +136,14 @@ final class StateKeeper {
   }
 
   /** Fails if a snapshot that is ahead of the cursor is all that is left of some events. */
-  private void checkReplaceable(String partition, long handled) throws InterruptedException {
+  private void checkReplaceable(String partition) throws InterruptedException {
     if (client.describe(partition).first() > 1) {
       throw Errors.invalid(
           "the snapshot in %1$s is ahead of the cursor, and the inbox no longer has the events to"
               + " build the state anew: to keep the state, run `driftproof pool seek %2$s --cursor"
               + " %3$d` or give a later number, and to drop it, run `driftproof pool seek %1$s"
               + " --start`",
-          stream, block.name(), handled);
+          stream, block.name(), saved);
     }
   }
 
@@ -148,30 +160,39 @@ final class StateKeeper {
   }
 
   /**
-   * Is called when the partition's first event has come, and has yet to be handled. Until then the
-   * inbox could be created again, and the servers count no snapshot that is older than its inbox.
+   * Stores the state while it is new, which has retention keep the whole partition. No event may be
+   * handled before that. It is called again when the partition's first event has come, since until
+   * then the inbox could be deleted and created again.
    */
   void saveFirst() throws InterruptedException {
-    exists = false;
-    due = System.nanoTime();
-    saveIfDue(0);
+    for (exists = saved > 0; !exists; ) {
+      store(0);
+      if (block.isDraining()) {
+        throw new InterruptedException();
+      } else if (!exists) {
+        Thread.sleep(FIRST_RETRY.toMillis());
+      }
+    }
   }
 
   /** Is called between two events, with the last that was handled. */
   void saveIfDue(long last) throws InterruptedException {
     long now = System.nanoTime();
-    if (exists && last == saved) {
-      due = now + SNAPSHOT_AGE.toNanos();
-    }
     boolean few = last - saved < Math.max(SNAPSHOT_EVENTS, size / BYTES_PER_EVENT);
-    if (now - free < 0 || now - due < 0 && few) {
-      return;
+    if (last <= saved) { // a snapshot is replaced only by a later one
+      due = now + SNAPSHOT_AGE.toNanos();
+    } else if (now - free >= 0 && (now - due >= 0 || !few)) {
+      block.flush(); // a snapshot must never be ahead of the stored cursor
+      store(last);
     }
-    block.flush(); // a snapshot must never be ahead of the stored cursor
+  }
+
+  /** Takes a snapshot of the state, unless another worker holds the stream. */
+  private void store(long last) throws InterruptedException {
     Optional<Lease> acquired = client.tryAcquire(stream);
     if (acquired.isEmpty()) {
       Loop.LOG.log(Level.WARNING, "a snapshot waits, since another worker holds " + stream);
-      free = now + RETRY.toNanos();
+      free = System.nanoTime() + RETRY.toNanos();
       return;
     }
     Lease store = acquired.get();
@@ -191,9 +212,10 @@ final class StateKeeper {
     Cursor whole = Cursor.of(first + " " + (first + parts - 1) + " " + last + suffix);
     for (int part = 0; part < parts; part++) {
       int end = (int) Math.min(data.length, (part + 1L) * PART_BYTES);
+      // A rule spares only the snapshot that the cursor names, and what follows it.
       store.send(
           Message.of(Arrays.copyOfRange(data, part * PART_BYTES, end)),
-          part == parts - 1 ? whole : store.cursor());
+          part == parts - 1 || !exists ? whole : store.cursor());
     }
     store.flush();
     exists = true;
