@@ -47,4 +47,4 @@ So the leader reads the next event of each share that stands still and lies befo
 
 ## What it does not cover
 
-A recovery can take a cursor back to before events whose space a storage node has freed. The reader then stops, as under any rule. A second pool is unknown until it has handled an event.
+A recovery can take a cursor back to before events whose space a storage node has freed. The reader then stops, as under any rule. [A later design](what-readers-need.md) has replaced the scan and the guards.

@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"context"
+	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -71,5 +74,39 @@ func TestOnlyACursorWhoseWriterIsKnownLetsAnInboxBeTrimmed(t *testing.T) {
 	id, _ := m.Lookup("in/0")
 	if s, reader, _ := query.FirstAwaited(m, []query.Stretch{{Shard: id, Before: 6}, {Shard: id, Before: 7}}); s.Before != 7 || reader.Name != "early" {
 		t.Errorf("%v awaits %+v", reader, s)
+	}
+}
+
+// Every append waits for each look at the state, and a leader must not run out of memory.
+func TestNeedsCostWhatAnInboxHas(t *testing.T) {
+	m := state.New(nil)
+	m.BeginAt(version.Newest)
+	apply := func(r *pb.Request) {
+		var out state.Outcome
+		if err := m.Apply(m.Stats().Index+1, wire.CommandsEntry(wire.KindCommands, 0, r), &out); err != nil || out.Responses[0].GetError() != nil {
+			t.Fatal(err, out.Responses)
+		}
+	}
+	apply(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "in", Shards: 4096, Inbox: &pb.InboxSpec{}}}})
+	apply(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "large", Shards: 2_000_000}}})
+	const states = 1000
+	for i := range states {
+		apply(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: fmt.Sprint("state-", i), Shards: 1}}})
+		apply(&pb.Request{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: fmt.Sprint("state-", i, "/0"), To: &pb.SeekRequest_Cursor{Cursor: []byte("1 1 0" + inbox.SuffixOf("in"))}}}})
+	}
+	looks := 0
+	view := func(f func(*state.Machine) error) (uint64, error) { looks++; return 0, f(m) }
+	all := func(string) bool { return true }
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	needs, err := query.NeedsOf(t.Context(), view, all)
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; err != nil || len(needs.OfInbox["in"]) != states+1 || looks > 5 || bytes > 8<<20 {
+		t.Errorf("%d needs took %d looks and %d bytes: %v", len(needs.OfInbox["in"]), looks, bytes, err)
+	}
+	left, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := query.NeedsOf(left, view, all); err == nil {
+		t.Error("the search goes on for a caller that has left")
 	}
 }
