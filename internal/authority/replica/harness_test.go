@@ -261,5 +261,5 @@ func read(shard string) *pb.Request {
 func feed(f *pb.FeedRequest) *pb.Request { return &pb.Request{Body: &pb.Request_Feed{Feed: f}} }
 
 func trim(shard string, before uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: before, Force: true}}}
+	return &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: before}}}
 }

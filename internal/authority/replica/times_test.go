@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // inBothVersions runs a test in a cluster whose state notes the time labels, and in one that begins to at the test's word.
@@ -146,10 +147,17 @@ func TestAGroupThatWasMovedToATimeIsToldOfFreedEvents(t *testing.T) {
 	}
 }
 
+// forceTrim passes any group. Before version 8 every trim does.
+func (r *rig) forceTrim(name string, before uint64) {
+	req := trim(name, before)
+	req.GetTrim().Force = r.version.Load() >= version.V8
+	r.call(req)
+}
+
 // trimAndFree trims streams, and waits until runs hold only so many events.
 func (r *rig) trimAndFree(left, before uint64, streams ...string) {
 	for _, name := range streams {
-		r.call(trim(name, before))
+		r.forceTrim(name, before)
 	}
 	r.call(&pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}})
 	r.until("the space is freed", func() bool { return r.stored().Events == left })

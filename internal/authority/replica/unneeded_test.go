@@ -41,7 +41,7 @@ func TestAGroupsSeekToATimeWaitsOnlyForASetThatHasHadItsStreams(t *testing.T) {
 			r.wallAhead.Add(int64(time.Hour))
 			r.append(leases[0], 2, "y")
 			req := r.seekGroup(r.call(read(names[0])).GetRead().GetEvents()[1].GetTimeUnixMs())
-			r.call(trim(names[0], 2)) // so that the search looks for marks too
+			r.forceTrim(names[0], 2) // so that the search looks for marks too
 			if lost == 1 {
 				if _, err := r.door.Call(r.ctx, r.root, feed(req)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
 					t.Errorf("the group passed a set that has its events: %v", err)
