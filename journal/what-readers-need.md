@@ -44,7 +44,7 @@ A restore of an older backup drops them unasked. A forger whose revoked key the 
 
 ## Costs
 
-@COSTS@
+An unforced trim costs a query, and a rule costs a sweep of the streams that have unread events.
 
 ## What it does not cover
 
