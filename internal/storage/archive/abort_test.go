@@ -54,6 +54,40 @@ func TestS3ForgetsAnAbortedUpload(t *testing.T) {
 	}
 }
 
+func versionedBucket(t *testing.T) (*Archive, *s3) {
+	ctx := t.Context()
+	bucket, err := OpenBucket(os.Getenv("DRIFTPROOF_TEST_ARCHIVE"), "versioned")
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := bucket.(*s3)
+	b.bucket = strings.ToLower(rand.Text())
+	if _, err = request(ctx, b.s3Client, b.CreateBucket, &sdk.CreateBucketInput{Bucket: &b.bucket}); err == nil {
+		_, err = request(ctx, b.s3Client, b.PutBucketVersioning, &sdk.PutBucketVersioningInput{Bucket: &b.bucket,
+			VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New(bucket, clock.System{}), b
+}
+
+func TestS3ListsAnOldVersionBehindAPageOfItsNotes(t *testing.T) {
+	a, _ := versionedBucket(t)
+	names := []string{"a.run"}
+	for i := range usualPage/2 + 10 { // each leaves a version and a marker
+		names = append(names, fmt.Sprintf("a.run.%d.uploading", i))
+	}
+	for _, name := range names {
+		if err := errors.Join(a.Put(t.Context(), name, section(nil)), a.remove(t.Context(), name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if old, err := a.OldVersions(t.Context()); err != nil || len(old) != len(names) || !slices.Contains(old, "a.run") {
+		t.Errorf("the listing has %d of %d versions: %v", len(old), len(names), err)
+	}
+}
+
 func TestS3ForgetsOldVersions(t *testing.T) {
 	ctx := t.Context()
 	must := func(err error) {
@@ -62,15 +96,7 @@ func TestS3ForgetsOldVersions(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	bucket, err := OpenBucket(os.Getenv("DRIFTPROOF_TEST_ARCHIVE"), "versioned")
-	must(err)
-	a, b := New(bucket, clock.System{}), bucket.(*s3)
-	b.bucket = strings.ToLower(rand.Text())
-	_, err = request(ctx, b.s3Client, b.CreateBucket, &sdk.CreateBucketInput{Bucket: &b.bucket})
-	must(err)
-	_, err = request(ctx, b.s3Client, b.PutBucketVersioning, &sdk.PutBucketVersioningInput{Bucket: &b.bucket,
-		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
-	must(err)
+	a, b := versionedBucket(t)
 	for _, name := range []string{"erased", "current", "spared"} {
 		must(a.Put(ctx, name, section([]byte("secret"))))
 	}

@@ -26,15 +26,53 @@ func (a *Archive) DeleteVersions(ctx context.Context, match func(name string) bo
 }
 
 // eachVersion visits the versions of the objects whose names come after one, or of all if that is "".
+//
+// SeaweedFS fills a page in the order of its folders, in which NAME.EXT can come before NAME, and goes on after the page's highest key.
+// So the object whose name that key begins with is looked up by itself. See journal/bugs/erasure-leaves-an-old-version-at-the-end-of-a-page.md.
 func (s *s3) eachVersion(ctx context.Context, after string, visit func(name string, _ types.ObjectVersion)) error {
 	query := &sdk.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &s.prefix, Delimiter: new("/")}
 	if after != "" {
 		query.KeyMarker = s.key(after)
 	}
-	marked := map[string]bool{}
-	for more := true; more; {
+	seen := map[[2]string]bool{}
+	once := func(name string, v types.ObjectVersion) {
+		if id := [2]string{name, aws.ToString(v.VersionId)}; !seen[id] {
+			seen[id] = true
+			visit(name, v)
+		}
+	}
+	return s.eachVersionPage(ctx, query, once, func(last string) error {
+		if stem, _ := NotedObject(last); after < stem && stem != last {
+			return s.eachVersionOf(ctx, stem, once)
+		}
+		return nil
+	})
+}
+
+// eachVersionOf visits the versions of one object, some perhaps twice. The notes of its uploads may fill whole pages before it.
+// SeaweedFS then shows it only under the name of its folder, which is that of no key in another store.
+func (s *s3) eachVersionOf(ctx context.Context, object string, visit func(name string, _ types.ObjectVersion)) error {
+	var inPages bool
+	list := func(prefix string) error {
+		query := &sdk.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: s.key(prefix), Delimiter: new("/")}
+		return s.eachVersionPage(ctx, query, func(name string, v types.ObjectVersion) {
+			if name == object {
+				visit(name, v)
+			}
+		}, func(string) error { inPages = true; return nil })
+	}
+	if err := list(object); err != nil || !inPages {
+		return err
+	}
+	return list(object + ".versions")
+}
+
+// eachVersionPage visits what a query lists, and calls turned with the last name of each page that is not the last.
+func (s *s3) eachVersionPage(ctx context.Context, query *sdk.ListObjectVersionsInput, visit func(name string, _ types.ObjectVersion), turned func(last string) error) error {
+	for marked := map[string]bool{}; ; {
 		page, err := request(ctx, s.s3Client, s.ListObjectVersions, query)
-		if more, err = hasNextPage(page.IsTruncated, page.NextKeyMarker, err); err != nil {
+		more, err := hasNextPage(page.IsTruncated, page.NextKeyMarker, err)
+		if err != nil {
 			return err
 		}
 		for _, marker := range page.DeleteMarkers {
@@ -53,9 +91,13 @@ func (s *s3) eachVersion(ctx context.Context, after string, visit func(name stri
 			}
 			visit(name, v)
 		}
+		if !more {
+			return nil
+		} else if err := turned(strings.TrimPrefix(*page.NextKeyMarker, s.prefix)); err != nil {
+			return err
+		}
 		query.KeyMarker, query.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	}
-	return nil
 }
 
 // isDeclined tells a store that cannot or will not answer a request from one that is failing.
@@ -64,22 +106,28 @@ func isDeclined(err error) bool {
 }
 
 // OldVersions returns the names of the objects of which a bucket keeps any. It fails if there may be some that it cannot list.
-func (a *Archive) OldVersions(ctx context.Context) (names []string, _ error) {
+// It also looks each of some objects up by its own name, which does not depend on how the store turns its pages.
+func (a *Archive) OldVersions(ctx context.Context, byName ...string) (names []string, _ error) {
 	b, ok := a.bucket.(*s3)
 	if !ok {
 		return nil, nil
 	}
+	note := func(name string, v types.ObjectVersion) {
+		if !aws.ToBool(v.IsLatest) {
+			names = append(names, name)
+		}
+	}
 	err := a.callInPages(ctx, "listing old versions", func(ctx context.Context) error {
-		err := b.eachVersion(ctx, "", func(name string, v types.ObjectVersion) {
-			if !aws.ToBool(v.IsLatest) {
-				names = append(names, name)
-			}
-		})
+		err := b.eachVersion(ctx, "", note)
 		if isDeclined(err) {
+			byName = nil
 			return b.unlessUnversioned(ctx, err)
 		}
 		return err
 	})
+	for i := 0; i < len(byName) && err == nil; i++ {
+		err = a.callInPages(ctx, "listing the old versions of "+byName[i], func(ctx context.Context) error { return b.eachVersionOf(ctx, byName[i], note) })
+	}
 	return names, err
 }
 

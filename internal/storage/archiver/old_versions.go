@@ -104,9 +104,13 @@ func (ar *Archiver) CheckNoOldVersion(ctx context.Context) error {
 	if len(needed) == 0 {
 		return nil
 	}
+	listed, err := ar.listOwn(ctx)
+	if err != nil {
+		return err
+	}
 	places, err := ar.cfg.Places.holding()
 	for _, at := range places {
-		versions, err := at.OldVersions(ctx)
+		versions, err := at.OldVersions(ctx, lacking(needed, listed)...)
 		if err != nil {
 			return err
 		}
