@@ -119,7 +119,7 @@ for flaw in NO_SYNC TRUST_LISTED LOOK_ONCE; do
 done
 
 expect safe patch FLAW=NONE
-for flaw in TRUST_COPY TELL_SUM OVERWRITE; do
+for flaw in TRUST_COPY TELL_SUM OVERWRITE NO_ABORT; do
   expect unsafe patch FLAW=$flaw
 done
 

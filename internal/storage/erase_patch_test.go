@@ -305,6 +305,53 @@ func TestAPatchThatWasThereAlreadyIsReadThrough(t *testing.T) {
 	p.checkErased()
 }
 
+// Ceph ignores If-None-Match when it joins parts. The late request is a former leader's, whose store has misread the old object.
+func TestALateRequestDoesNotReplaceAPatchThatHasReadBack(t *testing.T) {
+	m := &meteredStore{Bucket: bucket.New(0)}
+	send := func(method, target string) string {
+		reply := httptest.NewRecorder()
+		m.Bucket.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), method, target, strings.NewReader("spoiled")))
+		return reply.Body.String()
+	}
+	var late atomic.Value
+	m.refuses = func(r *http.Request) bool {
+		if r.Header.Del("If-None-Match"); r.Method == http.MethodPost && r.Header.Get("X-Amz-Checksum-Type") != "" && r.URL.Query().Has("uploads") {
+			_, id, _ := strings.Cut(send(http.MethodPost, r.URL.Path+"?uploads"), "<UploadId>")
+			id, _, _ = strings.Cut(id, "<")
+			late.Store(r.URL.Path + "?uploadId=" + id)
+			send(http.MethodPut, r.URL.Path+"?partNumber=1&uploadId="+id)
+		}
+		return false
+	}
+	p, _ := withOnePatchIn(t, m.open(t))
+	must(t, p.tryArchive(p.record, true))
+	send(http.MethodPost, late.Load().(string))
+	p.finish()
+	p.checkErased()
+}
+
+// The former leader wakes after it has found no object, and begins its upload only once the patch is there.
+func TestALateUploadDoesNotReplaceAPatch(t *testing.T) {
+	m, hidden := &meteredStore{Bucket: bucket.New(0)}, atomic.Value{}
+	var joins atomic.Int32
+	m.refuses = func(r *http.Request) bool {
+		if r.Header.Del("If-None-Match"); r.Method == http.MethodPut {
+			hidden.Store("")
+		} else if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") && strings.HasSuffix(r.URL.Path, ".run") {
+			joins.Add(1)
+		}
+		return r.Method == http.MethodGet && path.Base(r.URL.Path) == hidden.Load()
+	}
+	p, made := withOnePatchIn(t, m.open(t))
+	must(t, p.tryArchive(p.record, false))
+	must(t, p.tryArchive(&record{runs: slices.Clone(p.record.runs)}, true))
+	hidden.Store(made)
+	before := joins.Load()
+	if must(t, p.tryErase(t.Context())); joins.Load() != before || hidden.Load() != "" {
+		t.Errorf("the patch was stored %d times more, and the node has looked only for %q", joins.Load()-before, hidden.Load())
+	}
+}
+
 // BenchmarkErasure times the erasure of a small stream from two objects of a GiB. The bucket is that of BenchmarkArchiving. Run it with -benchtime 1x.
 func BenchmarkErasure(b *testing.B) {
 	for name, smallGroup := range map[string]int64{"patched": 8 << 10, "rewritten": 1 << 40} {

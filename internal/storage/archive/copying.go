@@ -35,7 +35,8 @@ const (
 const copiesAtOnce = 64
 
 // PutLike is PutRevocable, but a store that can do so copies the parts that an original has, and works out the object's Checksum.
-// Nothing has checked those bytes, so it never writes over an object: a bucket gives fs.ErrExist instead.
+// Nothing has checked those bytes, so it gives fs.ErrExist if a bucket has the object once the upload has begun. Some stores ignore the
+// condition that would keep it from replacing a later one, so whoever is to rely on the object calls AbortUploadsOf before reading it back.
 // Before each copy it reads no bytes of data, which may refuse.
 func (a *Archive) PutLike(ctx context.Context, name string, data *io.SectionReader, like Original, beside string, listed func(written string) error) error {
 	ctx = context.WithValue(ctx, keepExisting{}, true)

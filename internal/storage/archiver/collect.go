@@ -95,7 +95,7 @@ func (ar *Archiver) collect(ctx context.Context, ledger ledgerRuns) error {
 		c.seen, c.listsAll = committed, false
 	}
 	checked, began := successors{}, ar.cfg.Clock.Now()
-	for _, name := range slices.Sorted(maps.Keys(c.needless)) { // so that an object goes soon after its successor was read
+	for _, name := range slices.SortedFunc(maps.Keys(c.needless), inOrderOfDeletion) {
 		if len(checked) > 0 && ar.cfg.Clock.Now().Sub(began) > collectsFor {
 			break
 		} else if now-c.needless[name] >= grace.Milliseconds() {
@@ -105,12 +105,27 @@ func (ar *Archiver) collect(ctx context.Context, ledger ledgerRuns) error {
 				return err
 			}
 			delete(c.needless, name)
-			if info, _ := ar.ParseObject(name); slices.Contains(committed, info.Name()) {
+			info, _ := ar.ParseObject(name)
+			if _, isNote := archive.NotedObject(name); isNote {
+				delete(checked, info) // its upload may have ended since that object was read
+			}
+			if slices.Contains(committed, info.Name()) {
 				c.listedAt = nil // a store may go on listing it
 			}
 		}
 	}
 	return nil
+}
+
+// inOrderOfDeletion puts the notes of uploads first, since an upload may yet replace a successor. The rest go by name, so that an object goes soon after its successor was read.
+func inOrderOfDeletion(a, b string) int {
+	rank := func(name string) int {
+		if _, isNote := archive.NotedObject(name); isNote {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a, b))
 }
 
 // holdsLocally reports whether a run, or one that has taken its place, is on this node's disk.

@@ -204,7 +204,7 @@ func (ar *Archiver) nextStray(ctx context.Context, committed []string) (string, 
 	for len(ar.strays) > 0 {
 		info := ar.strays[0]
 		if ar.strays = ar.strays[1:]; !slices.Contains(committed, info.Name()) {
-			if err := ar.CheckHolds(ctx, info); err != nil {
+			if err := ar.checkStays(ctx, info, func() error { return ar.Verify(ctx, info) }); err != nil {
 				if errors.Is(err, errUnsound) && !slices.Contains(ar.unsound, info) {
 					ar.unsound = append(ar.unsound, info)
 				}

@@ -101,11 +101,26 @@ func (ar *Archiver) PutPatch(ctx context.Context, erasure uint64, old run.Info, 
 			return err
 		}
 	}
-	if err := ar.checkHoldsBy(ctx, p.made, func() error { return ar.verifyPatch(ctx, p) }); err != nil {
+	if err := ar.checkStays(ctx, p.made, func() error { return ar.verifyPatch(ctx, p) }); err != nil {
 		return fmt.Errorf("the patch of %s: %w", old.Name(), err)
 	}
 	ar.patches.add(p)
 	return nil
+}
+
+// checkStays is checkHoldsBy for an object that may be a patch, before it is committed. Another leader's upload of that name may be
+// spoiled, and a store may let it replace this one. Those that have begun are aborted first, and a later one finds the object and stops.
+func (ar *Archiver) checkStays(ctx context.Context, info run.Info, verify func() error) error {
+	return ar.checkHoldsBy(ctx, info, func() error {
+		at, err := ar.cfg.Places.current()
+		if err == nil {
+			err = at.AbortUploadsOf(ctx, ar.ObjectName(info))
+		}
+		if err != nil {
+			return err
+		}
+		return verify()
+	})
 }
 
 // verifyPatch is Verify, unless the store's checksum of the whole is the one that follows from the index.
