@@ -177,6 +177,8 @@ type SetSteps struct {
 	// The erasure of this index has ended on every node's disk, and in the archive.
 	ErasedDisks   uint64 `protobuf:"varint,20,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
 	ErasedArchive uint64 `protobuf:"varint,21,opt,name=erased_archive,json=erasedArchive,proto3" json:"erased_archive,omitempty"`
+	// From version 8: since then, every node has got rid of the indexes of the archived runs that it has replaced.
+	ErasedIndexes uint64 `protobuf:"varint,22,opt,name=erased_indexes,json=erasedIndexes,proto3" json:"erased_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *SetSteps) GetErasedDisks() uint64 {
 func (x *SetSteps) GetErasedArchive() uint64 {
 	if x != nil {
 		return x.ErasedArchive
+	}
+	return 0
+}
+
+func (x *SetSteps) GetErasedIndexes() uint64 {
+	if x != nil {
+		return x.ErasedIndexes
 	}
 	return 0
 }
@@ -1400,7 +1409,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x04\x12\x11\n" +
 	"\rACTION_RESUME\x10\x05\x12\x11\n" +
-	"\rACTION_CANCEL\x10\x06\"\xb3\x05\n" +
+	"\rACTION_CANCEL\x10\x06\"\xda\x05\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +
@@ -1409,7 +1418,8 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x05 \x01(\x04R\vwindowBytes\x12B\n" +
 	"\breleased\x18\x06 \x03(\v2&.driftproof.internal.SetSteps.ReleasedR\breleased\x12!\n" +
 	"\ferased_disks\x18\x14 \x01(\x04R\verasedDisks\x12%\n" +
-	"\x0eerased_archive\x18\x15 \x01(\x04R\rerasedArchive\x1a\\\n" +
+	"\x0eerased_archive\x18\x15 \x01(\x04R\rerasedArchive\x12%\n" +
+	"\x0eerased_indexes\x18\x16 \x01(\x04R\rerasedIndexes\x1a\\\n" +
 	"\aRestart\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\x06R\x03old\x12\x10\n" +

@@ -466,7 +466,9 @@ type ErasureState struct {
 	// From version 4, the index of the latest request that waits for this erasure to end, or 0.
 	Queued uint64 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
 	// From version 5: if this erasure has waited its turn, the index of the latest request that it answers.
-	Asked         uint64 `protobuf:"varint,8,opt,name=asked,proto3" json:"asked,omitempty"`
+	Asked uint64 `protobuf:"varint,8,opt,name=asked,proto3" json:"asked,omitempty"`
+	// From version 8: the latest erasure that has ended in the archive. It is done once every node is also rid of the old runs' indexes.
+	Archive       uint64 `protobuf:"varint,9,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *ErasureState) GetQueued() uint64 {
 func (x *ErasureState) GetAsked() uint64 {
 	if x != nil {
 		return x.Asked
+	}
+	return 0
+}
+
+func (x *ErasureState) GetArchive() uint64 {
+	if x != nil {
+		return x.Archive
 	}
 	return 0
 }
@@ -1027,9 +1036,11 @@ type SetReport struct {
 	Erased        uint64 `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
 	ArchiveErased uint64 `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
 	// From version 7: the erasure on which it last worked in the archive, and the percentage of the archived bytes that it has seen to.
-	ArchiveErasing        uint64      `protobuf:"varint,32,opt,name=archive_erasing,json=archiveErasing,proto3" json:"archive_erasing,omitempty"`
-	ArchiveErasingPercent uint32      `protobuf:"varint,33,opt,name=archive_erasing_percent,json=archiveErasingPercent,proto3" json:"archive_erasing_percent,omitempty"`
-	Loan                  *LedgerLoan `protobuf:"bytes,230,opt,name=loan,proto3" json:"loan,omitempty"`
+	ArchiveErasing        uint64 `protobuf:"varint,32,opt,name=archive_erasing,json=archiveErasing,proto3" json:"archive_erasing,omitempty"`
+	ArchiveErasingPercent uint32 `protobuf:"varint,33,opt,name=archive_erasing_percent,json=archiveErasingPercent,proto3" json:"archive_erasing_percent,omitempty"`
+	// From version 8: the latest erasure after whose end in the archive it has got rid of the old runs' indexes.
+	IndexesErased uint64      `protobuf:"varint,34,opt,name=indexes_erased,json=indexesErased,proto3" json:"indexes_erased,omitempty"`
+	Loan          *LedgerLoan `protobuf:"bytes,230,opt,name=loan,proto3" json:"loan,omitempty"`
 	// The epochs through the last recovery that its folder has entered, and the latest commit that it has seen.
 	Epochs        []*Epoch `protobuf:"bytes,250,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	Seen          *LogMark `protobuf:"bytes,251,opt,name=seen,proto3" json:"seen,omitempty"`
@@ -1210,6 +1221,13 @@ func (x *SetReport) GetArchiveErasing() uint64 {
 func (x *SetReport) GetArchiveErasingPercent() uint32 {
 	if x != nil {
 		return x.ArchiveErasingPercent
+	}
+	return 0
+}
+
+func (x *SetReport) GetIndexesErased() uint64 {
+	if x != nil {
+		return x.IndexesErased
 	}
 	return 0
 }
@@ -1859,7 +1877,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
 	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x123\n" +
-	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\"\xc1\x01\n" +
+	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\"\xdb\x01\n" +
 	"\fErasureState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
@@ -1868,7 +1886,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
 	"\x06queued\x18\a \x01(\x04R\x06queued\x12\x14\n" +
-	"\x05asked\x18\b \x01(\x04R\x05asked\"\xd1\x03\n" +
+	"\x05asked\x18\b \x01(\x04R\x05asked\x12\x18\n" +
+	"\aarchive\x18\t \x01(\x04R\aarchive\"\xd1\x03\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1911,7 +1930,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x12(\n" +
 	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSetting\x12\x13\n" +
-	"\x04zone\x18\x90\x03 \x01(\tR\x04zoneJ\x04\b\x01\x10\x02\"\xe5\x06\n" +
+	"\x04zone\x18\x90\x03 \x01(\tR\x04zoneJ\x04\b\x01\x10\x02\"\x8c\a\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
@@ -1935,7 +1954,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
 	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x12'\n" +
 	"\x0farchive_erasing\x18  \x01(\x04R\x0earchiveErasing\x126\n" +
-	"\x17archive_erasing_percent\x18! \x01(\rR\x15archiveErasingPercent\x124\n" +
+	"\x17archive_erasing_percent\x18! \x01(\rR\x15archiveErasingPercent\x12%\n" +
+	"\x0eindexes_erased\x18\" \x01(\x04R\rindexesErased\x124\n" +
 	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x123\n" +
 	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x121\n" +
 	"\x04seen\x18\xfb\x01 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seenJ\x04\b\x02\x10\x03J\x04\b(\x10)\"y\n" +

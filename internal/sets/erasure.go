@@ -9,15 +9,19 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
+// ErasedInArchive returns the latest erasure that has ended in the archive.
+func ErasedInArchive(e *pb.ErasureState) uint64 { return max(e.GetArchive(), e.GetDone()) }
+
 // ErasureWaits says what the next step of an erasure is waiting for. No majority will do: every server, and every
 // node that a set lists, must have reported its end, also in the files that it keeps of sets that it has left.
+// They do so twice: before the archive's step, and after it, for the indexes of the runs that it has replaced.
 func ErasureWaits(e *pb.ErasureState, views []View, servers []*pb.Member, reports map[uint64]Report) (waits []string) {
 	index := e.GetIndex()
 	concerned := slices.DeleteFunc(slices.Clone(views), func(v View) bool { return v.Added >= index })
 	if e.GetDone() == index {
 		return nil
 	}
-	if e.GetDisks() == index {
+	if e.GetDisks() == index && e.GetArchive() != index {
 		places := ReportedPlaces(nil, reports)
 		if left := LeftPlaces(places); len(left) > 0 {
 			return []string{fmt.Sprintf("the archive: it is being moved away from %q, as `driftproof archive status` shows", left[0].GetAddress())}
@@ -48,20 +52,25 @@ func ErasureWaits(e *pb.ErasureState, views []View, servers []*pb.Member, report
 		nodes[m.GetId()] = true
 	}
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
-		if wait := cmp.Or(nodeWait(index, concerned, id, nodes[id], reports[id]), lostSetWait(views, reports[id])); wait != "" {
+		if wait := cmp.Or(nodeWait(e, concerned, id, nodes[id], reports[id]), lostSetWait(views, reports[id])); wait != "" {
 			waits = append(waits, fmt.Sprintf("node %d: %s", id, wait))
 		}
 	}
 	return waits
 }
 
-func nodeWait(index uint64, views []View, id uint64, isServer bool, r Report) string {
+func nodeWait(e *pb.ErasureState, views []View, id uint64, isServer bool, r Report) string {
+	index := e.GetIndex()
 	if r.NodeReport == nil {
 		return "it does not answer or has yet to join, so start it or remove it"
 	}
 	for _, v := range views {
-		if own := r.Of(v.ID); own.GetErased() != index && (own != nil || Find(Nodes(v), id) != nil) {
+		switch own := r.Of(v.ID); {
+		case own == nil && Find(Nodes(v), id) == nil:
+		case own.GetErased() != index:
 			return cmp.Or(r.GetProblem(), own.GetProblem(), fmt.Sprintf("it is erasing its files of set %d, unless a backup or a verification holds that up", v.ID))
+		case e.GetArchive() == index && own.GetIndexesErased() != index:
+			return cmp.Or(r.GetProblem(), own.GetProblem(), fmt.Sprintf("it is erasing the old indexes of set %d's archived runs, unless a backup or a verification holds that up", v.ID))
 		}
 	}
 	if isServer && r.GetLogErased() != index {
@@ -109,9 +118,12 @@ func DecideErasure(steps *pb.SetSteps, e *pb.ErasureState, views []View, servers
 		return steps
 	}
 	steps = cmp.Or(steps, new(pb.SetSteps))
-	if e.GetDisks() == e.GetIndex() {
+	switch e.GetIndex() {
+	case e.GetArchive():
+		steps.ErasedIndexes = e.GetIndex()
+	case e.GetDisks():
 		steps.ErasedArchive = e.GetIndex()
-	} else {
+	default:
 		steps.ErasedDisks = e.GetIndex()
 	}
 	return steps

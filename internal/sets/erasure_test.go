@@ -56,6 +56,19 @@ func TestAnErasureTakesEveryNodeAndThenEachSetsArchive(t *testing.T) {
 		t.Errorf("it waits for %q", waits)
 	}
 	if reports[2].Sets[1].ArchiveErased = index; DecideErasure(nil, e, views, servers, reports).GetErasedArchive() != index {
+		t.Error("it did not end in the archive")
+	}
+	e.Archive = index
+	for id := uint64(1); id <= 3; id++ {
+		if DecideErasure(nil, e, views, servers, reports) != nil {
+			t.Errorf("it did not wait for the indexes of node %d", id)
+		}
+		reports[id].Sets[0].IndexesErased, reports[id].Sets[1].IndexesErased = index, index
+	}
+	if DecideErasure(nil, e, views, servers, reports).GetErasedIndexes() != index {
 		t.Error("it did not end")
+	}
+	if delete(reports, 2); DecideErasure(nil, e, views, servers, reports) != nil {
+		t.Error("it did not wait for a node that has gone down since its disk's step")
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -38,6 +39,9 @@ type erasure struct {
 	locators atomic.Uint64
 	// ended is as in erasedFile, and asked is the latest erasure in the ledger.
 	ended, asked atomic.Uint64
+	// indexes is as in indexesErasedFile. refilling is held while an index is being fetched for the cache.
+	indexes   atomic.Uint64
+	refilling sync.Mutex
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
 	ending atomic.Uint64
 	// wasEmpty says that the folder had no files when it was opened. before is then the erasure that had ended on all disks by its first
@@ -141,7 +145,7 @@ func (s *set) demand() uint64 {
 func (s *set) awaitsErasure(r catalog.Run) bool {
 	index, ended := s.demand(), s.erasure.endedInLog()
 	if r.Archived {
-		ended = s.layout.Load().state.GetErasure().GetDone()
+		ended = sets.ErasedInArchive(s.layout.Load().state.GetErasure())
 	}
 	return ended < index && !s.erasure.isClean(index, r.Info)
 }
@@ -172,10 +176,13 @@ func (r round) erase() error {
 	e := l.state.GetErasure()
 	index := e.GetIndex()
 	onDisk := r.erasure.ended.Load() != index
-	inArchive := r.Lead && e.GetDone() != index && r.archiveErased() != index
+	inArchive := r.Lead && sets.ErasedInArchive(e) != index && r.archiveErased() != index
+	inIndexes := e.GetArchive() == index && r.erasure.indexes.Load() != index
 	// The caller's trims may be those of a state from before the request.
-	if index == 0 || r.Erase != index || !l.chain.Current || !onDisk && !inArchive {
+	if index == 0 || r.Erase != index || !l.chain.Current || !onDisk && !inArchive && !inIndexes {
 		return r.problems.report(erasingRuns, nil)
+	} else if !onDisk && inIndexes {
+		return r.problems.report(erasingRuns, r.eraseIndexes(index))
 	}
 	var failure error
 	var turn uploadTurn

@@ -33,7 +33,9 @@ func (s *set) eraseLeft(state *pb.SetState) {
 	if !s.erasure.disowned && state.GetAsOf() < s.chain.Known {
 		return
 	}
-	if s.erasure.asked.Store(e.GetIndex()); e.GetSealed() == 0 || s.erasure.ended.Load() == e.GetIndex() || len(s.busy) > 0 {
+	// It may have left after its own disk's step, with the old indexes.
+	ended := s.erasure.ended.Load() == e.GetIndex() && (e.GetArchive() != e.GetIndex() || s.erasure.indexes.Load() == e.GetIndex())
+	if s.erasure.asked.Store(e.GetIndex()); e.GetSealed() == 0 || ended || len(s.busy) > 0 {
 		return
 	}
 	var later catalog.Runs
@@ -67,7 +69,11 @@ func (s *set) removeLeft(state *pb.SetState, later catalog.Runs) error {
 	if err := s.removeLeftRuns(state, later); err != nil {
 		return fmt.Errorf("this node has left the set: %w", err)
 	}
-	return s.purge(s.ctx, state.GetErasure(), below, func(catalog.Run) bool { return false })
+	e := state.GetErasure()
+	if err := s.purge(s.ctx, e, below, func(catalog.Run) bool { return false }); err != nil || e.GetArchive() != e.GetIndex() {
+		return err
+	}
+	return s.purgeIndexes(s.ctx, e.GetIndex())
 }
 
 // checkMembersHold fails unless most of a set's members, or of its next ones, have runs of all that is sealed. They may have

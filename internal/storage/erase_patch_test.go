@@ -61,7 +61,9 @@ func newPatchable(t testing.TB, fs disk.FS, store archive.Bucket, objects, kib i
 }
 
 // reachArchive trims the stream, and takes an erasure to its step in the archive.
-func (p *patchable) reachArchive() {
+func (p *patchable) reachArchive() { p.reachArchiveWith(func(err error) { must(p.t, err) }) }
+
+func (p *patchable) reachArchiveWith(judge func(error)) {
 	p.history.trim(erasedStream, 1<<60)
 	p.history.cut()
 	p.history.bundle(1, func() (wire.ShardID, [][]byte) { return 0, [][]byte{{1}} })
@@ -72,7 +74,7 @@ func (p *patchable) reachArchive() {
 	p.voter.erasure = &pb.ErasureState{Index: index, Cut: cut, Sealed: cut}
 	p.eraseDisk()
 	p.voter.erasure = &pb.ErasureState{Index: index, Cut: cut, Disks: index}
-	must(p.t, p.tryArchive(p.record, true))
+	judge(p.tryArchive(p.record, true))
 }
 
 func (p *patchable) tryErase(ctx context.Context) error {

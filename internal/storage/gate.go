@@ -149,6 +149,14 @@ func (s *set) purgeFiles(ctx context.Context, e *pb.ErasureState, below uint64) 
 	return s.catalog.Sweep(index)
 }
 
+// sweepRuns removes, for an erasure, the files of the runs that are not current.
+func (s *set) sweepRuns(index uint64) error {
+	if err := s.allowErasure(index); err != nil {
+		return err
+	}
+	return s.catalog.Sweep(index)
+}
+
 // removeReplaced deletes, for an erasure, the runs that were set aside only because those in their place could not be read then.
 func (s *set) removeReplaced(ctx context.Context, index uint64) error {
 	aside, err := s.catalog.Abandoned()

@@ -163,6 +163,8 @@ func (c *indexCache) keep(ctx context.Context, r catalog.Run, room int64) (int64
 	if size := c.held[r]; size > 0 {
 		return room - max(size, leastFileBytes), nil
 	}
+	c.erasure.refilling.Lock()
+	defer c.erasure.refilling.Unlock()
 	stored, err := run.OpenObject(r.Info, c.archiver.Object(ctx, r.Info, false))
 	if err != nil {
 		return room, err

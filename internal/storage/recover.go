@@ -103,7 +103,7 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 	} else if err := disk.WriteNumber(s.fs, abandonedCleanFile, min(max(ended, clean), fork)); err != nil {
 		return err
 	}
-	for _, name := range []string{sealedFile, floorFile} {
+	for _, name := range []string{sealedFile, floorFile, indexesErasedFile} {
 		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

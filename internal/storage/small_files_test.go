@@ -41,7 +41,7 @@ func TestANodeDoesNotStartWithoutAFileThatItHasFailedToRead(t *testing.T) {
 	n.settle()
 	n.shut()
 	names := []string{"archive-places", setDir(1)}
-	for _, file := range []string{followedFile, epochsFile, sealedFile, erasedFile, beganFile, floorFile, "archive-marker"} {
+	for _, file := range []string{followedFile, epochsFile, sealedFile, erasedFile, indexesErasedFile, beganFile, floorFile, "archive-marker"} {
 		names = append(names, path.Join(setDir(1), file))
 	}
 	for _, name := range names {

@@ -76,11 +76,20 @@ func (m *Machine) takeErasureSteps(steps *pb.SetSteps) {
 		if steps.GetErasedDisks() == e.Index {
 			m.editErasure(func(e *pb.ErasureState) { e.Disks = e.Index })
 		}
-	case e.Done != e.Index && steps.GetErasedArchive() == e.Index && len(sets.LeftPlaces(m.places)) == 0:
-		m.editErasure(func(e *pb.ErasureState) { e.Done = e.Index })
-		if e.Queued != 0 {
-			m.beginErasure()
+	case sets.ErasedInArchive(e) != e.Index:
+		if ended := steps.GetErasedArchive() == e.Index && len(sets.LeftPlaces(m.places)) == 0; ended && m.has(erasedIndexes) {
+			m.editErasure(func(e *pb.ErasureState) { e.Archive = e.Index })
+		} else if ended {
+			m.endErasure()
 		}
+	case e.Done != e.Index && steps.GetErasedIndexes() == e.Index:
+		m.endErasure()
+	}
+}
+
+func (m *Machine) endErasure() {
+	if m.editErasure(func(e *pb.ErasureState) { e.Done = e.Index }); m.erasure.Queued != 0 {
+		m.beginErasure()
 	}
 }
 

@@ -30,3 +30,21 @@ func TestLaterErasuresWaitForTheOneUnderWay(t *testing.T) {
 		t.Errorf("a further erasure has begun: %v", f.m.Erasure())
 	}
 }
+
+func TestFromVersion8AnErasureEndsOnlyWithTheNodesIndexes(t *testing.T) {
+	f := startSets(t)
+	f.must(&pb.ClusterVersion{Version: 7})
+	index := f.must(&pb.EraseRequest{}).GetErasure().GetIndex()
+	f.run(2 * secondCutAfter)
+	f.report(nodes(1, 2, 3), nodes(1, 2, 3))
+	f.must(&pb.SetSteps{ErasedDisks: index})
+	f.must(&pb.ClusterVersion{Version: 8})
+	for _, early := range []*pb.SetSteps{{ErasedIndexes: index}, {ErasedArchive: index}, {ErasedArchive: index}} {
+		if f.must(early); f.m.Erasure().GetDone() != 0 {
+			t.Fatalf("it has ended with %v", early)
+		}
+	}
+	if f.must(&pb.SetSteps{ErasedIndexes: index}); f.m.Erasure().GetDone() != index {
+		t.Errorf("it has not ended: %v", f.m.Erasure())
+	}
+}

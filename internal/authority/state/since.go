@@ -83,6 +83,7 @@ const (
 	keptVerdicts   applyRule = version.V4 // the verdicts of sealed windows are kept for a node that lags
 	queuedErasures applyRule = version.V4 // an erasure waits for the last one, where it took its place
 	datedErasures  applyRule = version.V5 // one that has waited says when it was asked for, since a recovery may lie between
+	erasedIndexes  applyRule = version.V8 // an erasure waits until every node is rid of the old indexes of archived runs
 	notedLog       applyRule = version.V4 // the state keeps the log's lineage and time labels
 	uncountedSets  applyRule = version.V5 // removed sets do not count toward the limit
 	fixedSplits    applyRule = version.V5 // a new group keeps its widest range, since ids may be used again

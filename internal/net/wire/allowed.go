@@ -39,6 +39,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.shrink_pool":          5,
 	"driftproof.internal.Request.status_of":            5,
 	"driftproof.internal.VerifyRequest.archived":       7,
+	"driftproof.internal.SetSteps.erased_indexes":      8,
 	"driftproof.internal.SetSteps.released":            4,
 	"driftproof.internal.TrimMany.leaves_gaps":         4,
 	"driftproof.v1.AcquireRequest.further":             4,

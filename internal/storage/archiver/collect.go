@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/splice"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -56,7 +57,7 @@ func (ar *Archiver) collect(ctx context.Context, ledger ledgerRuns) error {
 	c, now, committed, archived := &ar.collector, ar.set.ServiceMilli(), ledger.names, ledger.counting
 	// The runs' indexes show what they replace, so the listing waits for those.
 	fetched := !slices.ContainsFunc(Unmatched(archived, ar.set.Runs()), func(a catalog.Run) bool { r, _ := ar.set.Runs().Next(a.After); return !r.Covers(a.Extent) })
-	erased, grace := ar.state().GetErasure().GetDone(), min(deleteGrace, ar.cfg.KeepLocal)
+	erased, grace := sets.ErasedInArchive(ar.state().GetErasure()), min(deleteGrace, ar.cfg.KeepLocal)
 	lookAgain := (c.uploadFailed || erased != 0 && len(committed) > 0) && (time.Duration(now-c.listedMilli)*time.Millisecond).Abs() >= max(grace, leastListingPause)
 	places, moving := ar.cfg.Places.Known(), ar.cfg.Places.moving()
 	if places != c.places {

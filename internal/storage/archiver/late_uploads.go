@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -88,7 +89,7 @@ func (ar *Archiver) deleteLateVersions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = ar.deleteOldVersions(ctx, at, ar.state().GetErasure().GetDone(), func(name string) bool { return deleted[name] })
+	err = ar.deleteOldVersions(ctx, at, sets.ErasedInArchive(ar.state().GetErasure()), func(name string) bool { return deleted[name] })
 	if err == nil {
 		maps.DeleteFunc(c.late, func(name string, _ bool) bool { return deleted[name] })
 	}

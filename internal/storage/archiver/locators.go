@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/locator"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -75,7 +76,7 @@ func (s Locators) Open(ctx context.Context, name string) io.ReaderAt {
 // MayIndex is false from when this node hears of an erasure until that has ended, unless the run has been found clean.
 func (ar *Archiver) MayIndex(r run.Info) bool {
 	e := ar.state().GetErasure()
-	return e.GetIndex() <= e.GetDone() || ar.set.IsClean(e.GetIndex(), r)
+	return e.GetIndex() <= sets.ErasedInArchive(e) || ar.set.IsClean(e.GetIndex(), r)
 }
 
 // Writer implements locator.Store.
@@ -87,7 +88,7 @@ func (s Locators) Writer(ctx context.Context, from []run.Info) func(string, *io.
 // uploader is for what is made from the objects of some runs. It has each upload ask the node's own ledger, which an erasure waits for,
 // and a majority, in case the node has been removed.
 func (ar *Archiver) uploader(ctx context.Context, from []run.Info) func(string, *io.SectionReader) error {
-	done := ar.state().GetErasure().GetDone() // what that has erased was in no object that could still be read
+	done := sets.ErasedInArchive(ar.state().GetErasure()) // what that has erased was in no object that could still be read
 	check := func(erasure uint64) error {
 		if erasure > done && slices.ContainsFunc(from, func(r run.Info) bool { return !ar.set.IsClean(erasure, r) }) {
 			return errors.New("the upload may tell of events that are being erased")
