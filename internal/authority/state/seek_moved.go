@@ -19,7 +19,11 @@ func (m *Machine) noteMove(id wire.ShardID, r *pb.SeekRequest, wholeGroup bool) 
 // CheckEmptyPosition says why a share, which must exist, may not be read from its group's beginning. While the share has no
 // cursor, a consumer that uses the group's positions asks for that too.
 func (m *Machine) CheckEmptyPosition(group string, share uint32) error {
-	if p := m.poolsBy[group]; !p.group.moved || len(m.Cursor(p.id(share))) == 0 {
+	p := m.poolsBy[group]
+	cursor := m.Cursor(p.id(share))
+	// The cursor is all that tells of a seek from before version 7.
+	start, sought := ParseStart(cursor)
+	if sought = sought && start.Index != p.group.Index && (start.FromNow || start.SinceUnixMilli != 0); !p.group.moved && !sought || len(cursor) == 0 {
 		return nil
 	}
 	return invalid("the group %q has been moved by a seek, and an empty position of the consumer's own would give it all earlier events again: "+

@@ -29,3 +29,15 @@ func TestAGroupRefusesEmptyPositionsFromAMoveUntilAllOfItGoesToTheStart(t *testi
 		}
 	}
 }
+
+func TestASeekFromBeforeVersion7StillRefusesAnEmptyPosition(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V6)
+	r.must(&pb.PoolSpec{Name: "g", Shards: 2, Group: &pb.GroupSpec{Prefix: "scans/"}})
+	r.must(&pb.SeekRequest{Name: "g/0", To: &pb.SeekRequest_Now{Now: &pb.Done{}}})
+	r.must(&pb.SeekRequest{Name: "g/1", To: &pb.SeekRequest_Start{Start: &pb.Done{}}})
+	r.must(&pb.ClusterVersion{Version: version.V7})
+	if now, start := r.m.CheckEmptyPosition("g", 0), r.m.CheckEmptyPosition("g", 1); now == nil || start != nil {
+		t.Errorf("the share that went to the present gives %v, and the one that went to the start %v", now, start)
+	}
+}
