@@ -1,25 +1,29 @@
 package backup
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // The mount point of a share that is not mounted is a folder like any other. It would take a backup, which the share then hides.
-// So a folder must show that it is meant for backups. See journal/bugs/backup-under-a-share-that-fstab-lacks-succeeds.md.
+// So a folder must show that it is meant for backups, and that it is the one which was at its path last time. The backups in it show
+// neither, since they may have gone astray too. See journal/bugs/backup-that-0-6-0-left-under-a-mount-point-lets-later-ones-pass.md.
 
-// FolderMark is an empty file that shows it.
+// FolderMark is an empty file that shows the first. Another, whose name goes on with a random id, shows the second.
 const FolderMark = "driftproof-backups"
 
-// IsMarked reports whether a folder has FolderMark.
-func IsMarked(dir string) (bool, error) {
-	_, err := os.Stat(filepath.Join(dir, FolderMark))
+// HasFile reports whether a folder has one of those files.
+func HasFile(dir, name string) (bool, error) {
+	_, err := os.Stat(filepath.Join(dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -27,29 +31,61 @@ func IsMarked(dir string) (bool, error) {
 }
 
 // Mark gives a folder FolderMark.
-func Mark(dir string) error {
-	file, err := os.OpenFile(filepath.Join(dir, FolderMark), os.O_WRONLY|os.O_CREATE, 0o600)
+func Mark(dir string) error { return touch(dir, FolderMark) }
+
+func touch(dir, name string) error {
+	if has, err := HasFile(dir, name); has || err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Close(), disk.Dir(dir).SyncDir("."))
 }
 
-// HoldsBackups reports whether a folder is a repository or has a backup's file, as one that was copied or is from release 0.6.0.
-func HoldsBackups(dir string) bool {
-	entries, _ := os.ReadDir(dir) // what cannot be read shows nothing
-	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
-		return e.Type().IsRegular() && (objectName.MatchString(e.Name()) || isBackupFile(filepath.Join(dir, e.Name())))
-	})
+// Identify returns the name of the file with a folder's id, and makes one if there is none.
+func Identify(dir string) (name string, _ error) {
+	entries, _ := os.ReadDir(dir) // one that may only be written to gets a further id
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), FolderMark+".") {
+			return e.Name(), nil
+		}
+	}
+	name = FolderMark + "." + rand.Text()
+	return name, touch(dir, name)
 }
 
-func isBackupFile(path string) bool {
-	file, err := os.Open(path)
+// KnownFolders remembers, on the machine that takes the backups, what Identify last gave for each path.
+type KnownFolders struct{ Dir string }
+
+func (KnownFolders) fileOf(dir string) (string, error) {
+	whole, err := filepath.Abs(dir)
+	sum := sha256.Sum256([]byte(whole))
+	return fmt.Sprintf("%x", sum[:16]), err
+}
+
+// At returns "" for a path that has taken no backup.
+func (k KnownFolders) At(dir string) (string, error) {
+	file, err := k.fileOf(dir)
 	if err != nil {
-		return false
+		return "", err
 	}
-	defer file.Close()
-	var start [len(magic)]byte
-	_, err = io.ReadFull(file, start[:])
-	return err == nil && string(start[:]) == magic
+	name, err := disk.ReadIfPresent(disk.Dir(k.Dir), file)
+	return strings.TrimSpace(string(name)), err
+}
+
+// Remember takes the place of what was known of the path.
+func (k KnownFolders) Remember(dir, name string) error {
+	file, err := k.fileOf(dir)
+	if err == nil {
+		err = os.MkdirAll(k.Dir, 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.Replace(disk.Dir(k.Dir), file, func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, name)
+		return err
+	})
 }

@@ -31,19 +31,20 @@ type backupCmd struct {
 	To        string `placeholder:"REPOSITORY" help:"In place of a file: a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION. Only what it lacks is copied."`
 	Full      bool   `help:"With --to, copy everything again, and share nothing with the earlier backups."`
 	NewOnly   bool   `help:"With --to, read back only the new files. Missing old files are still noticed, but damaged ones only by restore --check."`
-	NewFolder bool   `help:"Confirm that a folder with no backup yet is the right one, with any share mounted. Give it once, and never from a timer."`
+	NewFolder bool   `help:"Confirm that a folder is the right one, though it is new or is not the one that was at its path last time, with any share mounted. Give it once, and never from a timer."`
 	Server    uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is healthy."`
 }
 
 func (backupCmd) Help() string {
 	return `The backup holds every append that was confirmed before the command began, and all else that a new cluster needs, history in object storage too. Appends go on meanwhile. It takes an admin key with no prefix. To list or prune backups, see 'driftproof backups'.
 
+A folder's first backup is refused until you have checked that its share is mounted, and add --new-folder.
+
 Examples:
 
-    driftproof backup --to /mnt/backups --new-folder
     driftproof backup --to /mnt/backups
     driftproof backup --to 's3://backups/harborline?region=eu-west-1'
-    driftproof backup monday.backup --new-folder
+    driftproof backup /mnt/backups/monday.backup
     driftproof backup - | age -r "$RECIPIENT" > monday.backup.age`
 }
 
@@ -72,12 +73,14 @@ func (c backupCmd) Run(a *app) error {
 	dir := c.folder()
 	if dir == "" {
 		return c.take(a)
-	} else if err := c.claimFolder(dir); err != nil {
+	}
+	id, err := c.claimFolder(dir)
+	if err != nil {
 		return fmt.Errorf("no backup was taken: %w", err)
 	} else if err := c.take(a); err != nil {
 		return err
-	} else if marked, err := backup.IsMarked(dir); !marked {
-		return errors.Join(fmt.Errorf("%s has lost its file %s meanwhile, as when a share is unmounted, so take the backup again", dir, backup.FolderMark), err)
+	} else if same, err := backup.HasFile(dir, id); !same {
+		return errors.Join(fmt.Errorf("%s has lost its file %s meanwhile, as when a share is unmounted, so take the backup again", dir, id), err)
 	}
 	return nil
 }
@@ -93,24 +96,41 @@ func (c backupCmd) folder() string {
 	return c.To
 }
 
-// claimFolder fails unless the folder shows that it is meant for backups, or the operator says so.
-func (c backupCmd) claimFolder(dir string) error {
+// claimFolder fails unless the folder shows that it is the right one, or the operator says so. It returns the name of the file with its id.
+func (c backupCmd) claimFolder(dir string) (id string, _ error) {
 	if err := archive.CheckMounted(dir); err != nil {
-		return err
-	} else if marked, err := backup.IsMarked(dir); marked || err != nil {
-		return err
-	} else if !c.NewFolder && !backup.HoldsBackups(dir) {
-		return fmt.Errorf("the folder %q has neither a backup nor the file %s, as when its share is not mounted. "+
-			"If this is the first backup to it, add --new-folder", dir, backup.FolderMark)
+		return "", err
+	}
+	known, unknown := backup.KnownFolders{Dir: stateDir("backup-folders")}, errNoHome
+	if known.Dir != "" {
+		id, unknown = known.At(dir)
+	}
+	sign := cmp.Or(id, backup.FolderMark)
+	switch has, err := backup.HasFile(dir, sign); {
+	case err != nil || has && id != "":
+		return id, err
+	case !has && !c.NewFolder:
+		return "", fmt.Errorf("the folder %q lacks the file %s, as when its share is not mounted. "+
+			"If it is the right one, and has yet to take a backup from here, add --new-folder this once", dir, sign)
 	}
 	if c.To != "" { // but not those above it, which may be of a share that is not mounted
 		if err := os.Mkdir(dir, 0o700); err == nil {
 			_ = disk.Dir(dir).SyncDir("..") // the one above may not be readable
 		} else if !errors.Is(err, fs.ErrExist) {
-			return err
+			return "", err
 		}
 	}
-	return backup.Mark(dir)
+	if err := backup.Mark(dir); err != nil {
+		return "", err
+	}
+	id, err := backup.Identify(dir)
+	if err == nil && unknown == nil {
+		unknown = known.Remember(dir, id)
+	}
+	if err == nil && unknown != nil {
+		notef("cannot remember which folder is at %q (%v), so a later backup would take any with the file %s: set XDG_STATE_HOME to a folder that lasts", dir, unknown, backup.FolderMark)
+	}
+	return id, err
 }
 
 func (c backupCmd) take(a *app) error {

@@ -111,6 +111,8 @@ func TestTheStepsOfTheBackupPage(t *testing.T) {
 	}
 
 	secret := putNoise(t, c.client(), "secret", 1, 4<<10)
+	fails(t, c.command("backup", "--to", repository), "--new-folder")
+	succeeds(t, c.command("backup", "--to", repository, "--new-folder"))
 	check(t, contains(follow("--keep 7"), "Added backup 1-", "is sound", "Backups deleted: 0"))
 	_, err := c.client().Admin().Trim(deadline(t), "secret", 2)
 	if check(t, err); !folderHolds(t, repository, secret) {
@@ -118,7 +120,7 @@ func TestTheStepsOfTheBackupPage(t *testing.T) {
 	}
 	busy.advance(200)
 	tails := busy.tails()
-	if check(t, contains(follow("erase"), "Backups deleted: 1")); folderHolds(t, repository, secret) {
+	if check(t, contains(follow("erase"), "Backups deleted: 2")); folderHolds(t, repository, secret) {
 		t.Error("the repository still holds an erased event")
 	}
 	follow("monday.backup")

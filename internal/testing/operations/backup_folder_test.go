@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -38,11 +39,32 @@ func TestABackupRefusesTheFolderUnderAnUnmountedShare(t *testing.T) {
 		}
 		check(t, errors.Join(os.RemoveAll(share), os.Rename(share+".away", share), os.RemoveAll(filepath.Join(share, "first"))))
 		succeeds(t, c.command(to(share, "second")...))
-
-		// Release 0.6.0 left no mark.
-		check(t, errors.Join(os.RemoveAll(filepath.Join(share, backup.FolderMark)), os.RemoveAll(filepath.Join(share, "backups", backup.FolderMark))))
-		succeeds(t, c.command(to(share, "third")...))
 	}
+}
+
+// Release 0.6.0 took backups anywhere, and left no mark. A later one can be told to.
+func TestAStrayBackupDoesNotVouchForAMountPoint(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	put(t, c.client(), "orders", 1)
+	point, here := filepath.Join(t.TempDir(), "backups"), t.TempDir()
+	from := func(state string, flags ...string) *exec.Cmd {
+		return command(append(c.env(), "XDG_STATE_HOME="+state), append([]string{"backup", "--to", point}, flags...)...)
+	}
+	succeeds(t, from(here, "--new-folder"))
+	check(t, os.Rename(point, point+".bare"))
+	succeeds(t, from(here, "--new-folder"))
+	check(t, errors.Join(os.Rename(point, point+".share"), os.Rename(point+".bare", point)))
+	fails(t, from(here), "no backup was taken", "not mounted")
+
+	marks, _ := filepath.Glob(filepath.Join(point, backup.FolderMark+"*"))
+	for _, mark := range marks {
+		check(t, os.Remove(mark))
+	}
+	fails(t, from(t.TempDir()), "no backup was taken", "not mounted")
+	check(t, errors.Join(os.RemoveAll(point), os.Rename(point+".share", point)))
+	succeeds(t, from(t.TempDir()))
+	succeeds(t, from(here))
 }
 
 func TestARestoreForProductionNeedsATokenAndAnOldClusterThatIsSilent(t *testing.T) {
