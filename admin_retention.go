@@ -138,11 +138,13 @@ type Erasure struct {
 	Done bool
 	// Waiting says what the cluster is waiting for, unless it is done.
 	Waiting []string
+	// NotReached describes what may be left of the clusters that this one was restored from. Deleting that is up to you.
+	NotReached []string
 }
 
 // Erase removes all events trimmed so far from every disk and from the archive, and returns when they are gone.
 // That takes every node, so it waits for one that is down until that returns or is removed. Appends go on meanwhile,
-// and the erasure goes on if ctx ends. Backups are not touched.
+// and the erasure goes on if ctx ends. Backups are not touched, and neither is [Erasure.NotReached].
 func (a Admin) Erase(ctx context.Context) error {
 	e, err := a.BeginErasure(ctx)
 	if err != nil {
@@ -160,7 +162,7 @@ func (a Admin) BeginErasure(ctx context.Context) (Erasure, error) {
 // Erasure describes the latest erasure. Its Index is 0 if there never was one.
 func (a Admin) Erasure(ctx context.Context) (Erasure, error) {
 	e, err := a.getErasure(ctx)
-	return Erasure{e.GetIndex(), e.GetIndex() != 0 && e.GetDone() == e.GetIndex(), e.GetWaiting()}, err
+	return Erasure{e.GetIndex(), e.GetIndex() != 0 && e.GetDone() == e.GetIndex(), e.GetWaiting(), e.GetNotReached()}, err
 }
 
 // AwaitErasure returns when the erasure of an index is done. It calls waiting, unless that is nil, with each answer until then.

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"encoding/base64"
 	"slices"
 	"strings"
 
@@ -204,10 +205,13 @@ func aRecoveryMakesNoReaderSkipOrRepeat(w *world) {
 	goBack()
 	w.await("the vouch is taken", func() bool { return w.client.Admin().Vouch(w.ctx, server.ID) == nil })
 	refusal := d.start(command{Op: "feed", Prefix: "arrivals", Position: past}).fails("wrong_cluster").Message
-	w.equal("whether this advises a new group: "+refusal, strings.Contains(refusal, "new group"), true)
+	_, advised, _ := strings.Cut(refusal, "base64 position ")
+	atFork, err := base64.StdEncoding.DecodeString(advised)
+	w.equal("whether this gives a position: "+refusal, err == nil && len(atFork) > 0, true)
 	w.must(w.client.Admin().PutGroup(w.ctx, driftproof.Group{Name: "billing", Prefix: "arrivals", Shares: 1, FromNow: true}))
 	w.publish("arrivals", "second", "third")
 
+	w.equal("a feed from that position", d.do(command{Op: "feed", Prefix: "arrivals", Position: atFork}).Events, "[second third]")
 	w.equal("the first reused number", d.start(command{Op: "read", Shard: "arrivals/0", From: 3}).fails("wrong_cluster").Seq, 2)
 	w.equal("a read from there", d.do(command{Op: "read", Shard: "arrivals/0", From: 2}).Events, "[second third]")
 	w.equal("an unchecked read", d.do(command{Op: "read", Shard: "arrivals/0", From: 3, Mark: "any"}).Events, "[third]")

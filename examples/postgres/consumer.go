@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 
 	"github.com/driftproof/driftproof"
@@ -29,12 +30,19 @@ func (p *projector) consume(ctx context.Context, group string) error {
 	})
 }
 
-// claimShare shuts out every earlier holder, and only then learns where they stopped.
+// claimShare shuts out every earlier holder, and only then learns where they stopped. The tables belong to one group.
 func (p *projector) claimShare(ctx context.Context, share *driftproof.Share) (position []byte, err error) {
+	var other *string
 	err = p.claimRow(ctx, `
-		INSERT INTO shares (share, token) VALUES ($1, $2)
-		ON CONFLICT (share) DO UPDATE SET token = $2 WHERE shares.token <= $2
-		RETURNING position`, share.Name(), share.Token(), &position)
+		WITH other AS (SELECT min(share) AS share FROM shares WHERE regexp_replace(share, '[0-9]+$', '') <> regexp_replace($1, '[0-9]+$', '')),
+		claimed AS (
+			INSERT INTO shares (share, token) SELECT $1, $2 FROM other WHERE other.share IS NULL
+			ON CONFLICT (share) DO UPDATE SET token = $2 WHERE shares.token <= $2
+			RETURNING position)
+		SELECT position, NULL FROM claimed UNION ALL SELECT NULL, share FROM other WHERE share IS NOT NULL`, share.Name(), share.Token(), &position, &other)
+	if err == nil && other != nil {
+		return nil, fmt.Errorf("the tables have the events of %s, which another group would apply again: see \"More shares\" in docs/guide/consumer-groups.md", *other)
+	}
 	return position, err
 }
 

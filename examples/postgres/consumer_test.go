@@ -88,6 +88,7 @@ func TestAGroupWritesEachEventOnce(t *testing.T) {
 	db, err := pgxpool.New(ctx, url)
 	must(t, err)
 	defer db.Close()
+	forgetGroups(t)
 	client := cluster.Client(func(c *driftproof.Config) { c.Lease = 30 * lease })
 	must(t, client.Admin().PutGroup(ctx, driftproof.Group{Name: group, Prefix: group + "-", Shares: 4}))
 

@@ -31,6 +31,7 @@ func newRig(t *testing.T, stream string) rig {
 	p, err := connect(ctx, url, stream, time.Minute)
 	must(t, err)
 	t.Cleanup(func() { _ = p.client.Close() })
+	forgetGroups(t)
 	return rig{p, t, ctx}
 }
 

@@ -79,9 +79,11 @@ func (b *Backup) Renew(ctx context.Context, c clock.Clock, last Record, above wi
 		return 0, fmt.Errorf("%w, since %s. Give --above with the highest token that your workers or databases have seen. The highest known here is %d",
 			ErrNeedsAbove, doubt, max(highest, last.Floor, 1))
 	}
+	archived := b.ArchiveFolders()
 	if err := b.State.Restore().Begin(floor); err != nil {
 		return 0, fmt.Errorf("%w: check --above, the file %s and this machine's clock", err, NoteFile)
 	}
+	b.State.Restore().NameEarlierCluster(b.Cluster, archived)
 	if b.State.Restore().NoteErasure(b.RestoredErasure); b.Erasure > inheritedErasure {
 		b.State.Restore().NoteErasure(b.Erasure)
 	}

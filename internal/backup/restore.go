@@ -15,7 +15,9 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -170,6 +172,17 @@ func (s storedRun) walk(visit func(run.Span)) (*run.Reader, error) {
 	return r, spans.Err()
 }
 
+// ArchiveFolders describes where the backup's cluster keeps its archived runs. Renew forgets that.
+func (b *Backup) ArchiveFolders() (folders []string) {
+	places := b.State.ArchivePlaces()
+	for _, at := range append(sets.LeftPlaces(places), sets.CurrentPlace(places)) {
+		if at != nil {
+			folders = append(folders, fmt.Sprintf("%s at %q", archive.FolderName(b.Cluster, at.GetFolder()), at.GetAddress()))
+		}
+	}
+	return folders
+}
+
 // Place gives the backup's sets to the new cluster's sets of storage nodes. Call it after Renew.
 // Without it, the servers hold them all.
 func (b *Backup) Place(nodes [][]*pb.SetMember) error {
@@ -198,16 +211,16 @@ func (b *Backup) Unpack(folder disk.FS, node uint64) error {
 	return b.unpack(folder, held)
 }
 
-func (b *Backup) unpack(folder disk.FS, sets []wire.SetID) error {
+func (b *Backup) unpack(folder disk.FS, held []wire.SetID) error {
 	var starts []wire.Seq
 	drafts := map[wire.SetID]*disk.Drafts{}
-	for _, set := range sets {
+	for _, set := range held {
 		drafts[set] = disk.NewDrafts(folder, storage.RunsDir(set))
 	}
 	copies, failed := errgroup.WithContext(context.Background())
 	copies.SetLimit(runsAtOnce)
 	for i, stored := range slices.Backward(b.runs) {
-		if !slices.Contains(sets, stored.set) || failed.Err() != nil {
+		if !slices.Contains(held, stored.set) || failed.Err() != nil {
 			continue
 		} else if stored.Through == b.Index {
 			starts = b.nexts()

@@ -17,7 +17,7 @@ type eraseCmd struct {
 func (eraseCmd) Help() string {
 	return `A trim makes events unreadable at once, but their bytes can stay on disk. This removes all events trimmed so far from every node's disk and from the archive, while appends go on. It waits until they are gone, whatever --timeout says. That takes every node, so start or remove any that is down.
 
-Copies of folders, the disks of removed nodes and backup files are yours to delete. For backups in a folder or a bucket, see 'driftproof backups prune --help'.
+Copies of folders, the disks of removed nodes, backup files and all that is left of a cluster that this one was restored from are yours to delete. For backups in a folder or a bucket, see 'driftproof backups prune --help'.
 
 Example:
 
@@ -29,6 +29,8 @@ type erasureView struct {
 	Index   uint64   `json:"index"`
 	Done    bool     `json:"done"`
 	Waiting []string `json:"waiting"`
+	// NotReached is left out unless the cluster was restored.
+	NotReached []string `json:"not_reached,omitempty"`
 }
 
 func (c eraseCmd) Run(a *app) error {
@@ -39,7 +41,11 @@ func (c eraseCmd) Run(a *app) error {
 			find = client.Admin().Erasure
 		}
 		if err := a.within(func(ctx context.Context) (err error) {
-			e, err = find(ctx)
+			if e, err = find(ctx); err == nil && !c.Resume {
+				var latest driftproof.Erasure
+				latest, err = client.Admin().Erasure(ctx)
+				e.NotReached = latest.NotReached
+			}
 			return err
 		}); err != nil {
 			return err
@@ -65,7 +71,13 @@ func (c eraseCmd) Run(a *app) error {
 		}
 		switch {
 		case c.JSON:
-			return a.out.json(erasureView{e.Index, e.Done, append([]string{}, e.Waiting...)})
+			return a.out.json(erasureView{e.Index, e.Done, append([]string{}, e.Waiting...), e.NotReached})
+		case e.Done && len(e.NotReached) > 0:
+			a.out.printf("Every event that was trimmed before log index %d is gone from this cluster's own disks and archived runs.\n", e.Index)
+			a.out.printf("The cluster was restored from a backup, and the erasure has not reached the following. Unless you have done so, delete it once nothing runs on it:\n")
+			for _, left := range e.NotReached {
+				a.out.printf("  %s\n", left)
+			}
 		case e.Done:
 			a.out.printf("Every event that was trimmed before log index %d is gone from all disks and from the archive.\n", e.Index)
 		default:

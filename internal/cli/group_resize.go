@@ -39,7 +39,7 @@ type groupResizeCmd struct {
 
 func (groupResizeCmd) Help() string {
 	return "The consumers can keep running, and the group is paused while they finish their pages. Each new share begins where the slowest old one was, " +
-		"so no event is skipped, and some may come again. Do not resize a group whose consumers keep their own positions."
+		"so no event is skipped, and some may come again. A consumer that keeps its own positions is refused until the group is resized back, so take the steps in docs/guide/consumer-groups.md instead."
 }
 
 func (c groupResizeCmd) Run(a *app) error {

@@ -143,6 +143,11 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	if zones := b.State.Placement().GetPreferred(); len(zones) > 0 {
 		a.out.printf("The old leader preferred zone %s. A restore keeps no preferred zones, so run `driftproof leader prefer` on the new cluster.\n", strings.Join(zones, ", then "))
 	}
+	if folders := b.ArchiveFolders(); len(folders) > 0 {
+		a.out.printf("The old cluster's archive is the subfolder %s. The new one has no archive until you give it the setting or run `driftproof archive attach`, "+
+			"and none of its erasures reaches that subfolder.\n", strings.Join(folders, " and "))
+	}
+	a.out.printf("A restore brings back the events that were trimmed or erased after the backup, so repeat those commands.\n")
 	if err := c.decideRules(a, b); err != nil || c.Check {
 		return err
 	}

@@ -6743,7 +6743,9 @@ type Erasure struct {
 	// Every event that was trimmed before this log index is gone. An erasure is done once this has reached its index.
 	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
 	// What it is waiting for. Only GetErasure says.
-	Waiting       []string `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []string `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// What may be left of the clusters that this one was restored from, which no erasure reaches. Only GetErasure says.
+	NotReached    []string `protobuf:"bytes,4,rep,name=not_reached,json=notReached,proto3" json:"not_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6795,6 +6797,13 @@ func (x *Erasure) GetDone() uint64 {
 func (x *Erasure) GetWaiting() []string {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Erasure) GetNotReached() []string {
+	if x != nil {
+		return x.NotReached
 	}
 	return nil
 }
@@ -7525,11 +7534,13 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x13RaiseVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x0e\n" +
 	"\fEraseRequest\"\x13\n" +
-	"\x11GetErasureRequest\"M\n" +
+	"\x11GetErasureRequest\"n\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x18\n" +
-	"\awaiting\x18\x03 \x03(\tR\awaiting*\x85\x03\n" +
+	"\awaiting\x18\x03 \x03(\tR\awaiting\x12\x1f\n" +
+	"\vnot_reached\x18\x04 \x03(\tR\n" +
+	"notReached*\x85\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +

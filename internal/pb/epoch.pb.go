@@ -42,9 +42,12 @@ type Epoch struct {
 	// Only the state has this: the epoch follows a recovery or a restore, so a read that resumes past its fork must give a mark.
 	NeedsMarks bool `protobuf:"varint,8,opt,name=needs_marks,json=needsMarks,proto3" json:"needs_marks,omitempty"`
 	// Only the state has this: the epoch follows a halt that could not tell where the logs had parted, which may be before the fork.
-	ForkIsGuess   bool `protobuf:"varint,9,opt,name=fork_is_guess,json=forkIsGuess,proto3" json:"fork_is_guess,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForkIsGuess bool `protobuf:"varint,9,opt,name=fork_is_guess,json=forkIsGuess,proto3" json:"fork_is_guess,omitempty"`
+	// Only a restore's has these, from version 8 on: the id of the backup's cluster, and where that kept its archive.
+	EarlierCluster string   `protobuf:"bytes,20,opt,name=earlier_cluster,json=earlierCluster,proto3" json:"earlier_cluster,omitempty"`
+	EarlierArchive []string `protobuf:"bytes,21,rep,name=earlier_archive,json=earlierArchive,proto3" json:"earlier_archive,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
@@ -138,6 +141,20 @@ func (x *Epoch) GetForkIsGuess() bool {
 		return x.ForkIsGuess
 	}
 	return false
+}
+
+func (x *Epoch) GetEarlierCluster() string {
+	if x != nil {
+		return x.EarlierCluster
+	}
+	return ""
+}
+
+func (x *Epoch) GetEarlierArchive() []string {
+	if x != nil {
+		return x.EarlierArchive
+	}
+	return nil
 }
 
 // Recovery is what the operator's vouches ask of the epoch that they lead to.
@@ -519,7 +536,7 @@ var File_driftproof_internal_epoch_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\n" +
-	"\x1fdriftproof/internal/epoch.proto\x12\x13driftproof.internal\"\xf3\x01\n" +
+	"\x1fdriftproof/internal/epoch.proto\x12\x13driftproof.internal\"\xc5\x02\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -531,7 +548,9 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\tcommitted\x18\a \x01(\x04R\tcommitted\x12\x1f\n" +
 	"\vneeds_marks\x18\b \x01(\bR\n" +
 	"needsMarks\x12\"\n" +
-	"\rfork_is_guess\x18\t \x01(\bR\vforkIsGuess\"\xec\x02\n" +
+	"\rfork_is_guess\x18\t \x01(\bR\vforkIsGuess\x12'\n" +
+	"\x0fearlier_cluster\x18\x14 \x01(\tR\x0eearlierCluster\x12'\n" +
+	"\x0fearlier_archive\x18\x15 \x03(\tR\x0eearlierArchive\"\xec\x02\n" +
 	"\bRecovery\x12\x18\n" +
 	"\avouches\x18\x01 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x02 \x01(\x04R\n" +

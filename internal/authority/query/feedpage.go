@@ -123,14 +123,19 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	if f.careful && f.events == 0 { // the holder has come no nearer to the event at fault
 		f.at.Caution.Pages++
 	}
-	reached := f.log.MarkAt(f.at.highest())
-	f.at.Epoch, f.at.Lineage, f.at.OwnPrefix = reached.GetEpoch(), reached.GetLineage(), !f.inherited
+	f.markPosition()
 	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
 		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
 		rest.Reached, rest.End = f.at.oldestIndex(), f.index
 	}
 	return rest, nil
+}
+
+// markPosition has the position name the log, before it is given out.
+func (f *feedPage) markPosition() {
+	reached := f.log.MarkAt(f.at.highest())
+	f.at.Epoch, f.at.Lineage, f.at.OwnPrefix = reached.GetEpoch(), reached.GetLineage(), !f.inherited
 }
 
 func (f *feedPage) named(before passedOver) (list []*pb.MissedEvents) {
@@ -213,22 +218,6 @@ func (f *feedPage) notReached() error {
 		return lostPosition(f.group != nil)
 	}
 	return f.unavailable("has not reached the feed's position yet")
-}
-
-// checkKept fails if the position comes after events that the cluster may have lost.
-func (f *feedPage) checkKept(req *pb.FeedRequest) error {
-	mark := f.at.mark()
-	switch standing, fork := f.log.Judge(mark); {
-	case int(f.at.Set) >= len(f.sources):
-		return f.notReached()
-	case standing == state.Kept && !f.wasOlder(mark), f.log.Fits(mark) && f.isSaved(req):
-		return nil
-	case standing == state.Ahead, standing == state.UnknownEpoch:
-		return f.notReached()
-	case standing == state.Forked && !f.wasOlder(mark) && f.at.cutAt(fork):
-		return nil
-	}
-	return lostPosition(f.group != nil)
 }
 
 // wasOlder reports whether a position's log had a version before 4 where this one had a later one.

@@ -124,4 +124,4 @@ func checkSameGroup(now *state.Group, name string, copied *state.Group) error {
 
 // Every share of a resized group has a position, so a request with none is from a consumer that keeps its own.
 var errOwnPositions = pb.Errorf(pb.Code_CODE_INVALID, "the group has been resized, so a consumer that keeps its own positions would get its events again: "+
-	"resize the group back, or use the positions that the group has saved")
+	"resize the group back. For more shares, stop the writers, let the consumer catch up, and replace the group by one with --from-now")

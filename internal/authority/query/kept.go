@@ -54,7 +54,7 @@ func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reader's place in %q comes from another cluster, or from a part of the log that this one has lost, "+
 			"so numbers below %d may now belong to other events: discard what you have read, and read the stream again with no mark", req.GetShard(), req.GetFrom())
 	}
-	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery has lost events of %q that the reader has had, and numbers from %d on may now belong to others: "+
+	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore has lost events of %q that the reader has had, and numbers from %d on may now belong to others: "+
 		"discard those, and read on from %d with the mark \"any\"", req.GetShard(), lost, lost)
 	refusal.First = uint64(lost)
 	return refusal

@@ -45,17 +45,6 @@ func (p *position) mark() *pb.LogMark {
 	return &pb.LogMark{Epoch: p.Epoch, Index: p.highest(), Lineage: p.Lineage}
 }
 
-// cutAt drops what only aims past the fork of the position's epoch. It reports false if the feed has already come past it.
-func (p *position) cutAt(fork uint64) bool {
-	if p.Set > 0 && p.To.Index > fork || max(p.At.After, p.At.Through) > fork {
-		return false
-	}
-	if p.Began = min(p.Began, fork); p.To.Index > fork {
-		p.To = mark{fork, p.From.Milli}
-	}
-	return true
-}
-
 // fixes reports whether a set's event of some log index lies in the stretch that the position has begun in the order of streams. That
 // order never changes. Beyond the stretch, which event comes next depends on what has been sealed or appended by then.
 func (p *position) fixes(set wire.SetID, index uint64) bool {
@@ -143,7 +132,7 @@ func placeOf(p *pb.FeedPlace) place {
 
 // newPosition returns a position that has no place yet.
 func newPosition(cluster string, req *pb.FeedRequest) position {
-	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
+	return position{positionHead: positionHead{Version: positionVersion, Cluster: clusterSum(cluster),
 		Prefix: prefixSum(prefix.Parse(req.GetPrefix()), req.GetSubject()), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1), InBlocks: req.GetBlockSplit()}}}
 }
 
@@ -163,25 +152,13 @@ func (p *position) encode() []byte {
 
 var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
 
-// lostPosition refuses a position of a lost history. A share's holder from before a recovery may get this before it hears that its lease has ended.
-func lostPosition(ofGroup bool) error {
-	advice := "start the feed again"
-	if ofGroup {
-		advice = "a holder from before that has lost its lease, and the group goes on by itself from the positions that it had saved"
-	}
-	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, "+
-		"as in a recovery, and would skip events: %s. A consumer that keeps its own positions needs a new group, since no seek moves it", advice)
-}
-
-// parsePosition reads a request's position. It binds one of version 1 to the request's streams.
+// parsePosition reads a request's position. It binds one of version 1 to the request's streams. checkKept judges its cluster and its history.
 func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
 	want := newPosition(cluster, req)
 	p := want
 	switch err := p.read(req.GetPosition()); {
 	case err != nil:
 		return p, err
-	case p.Cluster != want.Cluster:
-		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
 	case p.Prefix != want.Prefix:
 		return p, pb.Errorf(pb.Code_CODE_INVALID,
 			"the feed's position is for another prefix than %q or another subject, and would skip events: give those that it was saved with, or start a new feed", req.GetPrefix())

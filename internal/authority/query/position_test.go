@@ -118,7 +118,8 @@ func TestOnlyAPositionThatHasNotPassedTheForkIsCutThere(t *testing.T) {
 		cuts bool
 	}{{0, place{After: 5, Through: 20}, true}, {0, place{After: 5, Through: 21}, false}, {0, place{After: 21}, false}, {1, place{After: 5}, false}} {
 		p := position{positionHead: positionHead{Began: 25}, From: mark{Index: 1}, To: mark{Index: 30}, Set: c.set, At: c.at}
-		if cut := p.cutAt(fork); cut != c.cuts || cut && (p.highest() != fork || p.At != c.at) {
+		cut := !p.hasPassed(fork)
+		if p.cutAt(fork, 2); cut != c.cuts || p.highest() != fork || cut && p.At != c.at || new(position).read(p.encode()) != nil {
 			t.Errorf("%+v gave %v and %+v", c, cut, p)
 		}
 	}

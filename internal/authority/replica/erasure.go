@@ -119,12 +119,13 @@ func (a asked) getErasure() (*pb.Response, error) {
 	var e *pb.ErasureState
 	var views []sets.View
 	var index uint64
+	var earlier []string
 	if _, err := a.view(func(m *state.Machine) error {
-		e, views, index = m.Erasure(), m.Sets(), m.ErasureAsked()
+		e, views, index, earlier = m.Erasure(), m.Sets(), m.ErasureAsked(), m.EarlierClusters()
 		return m.Authorize(a.key, pb.Role_ROLE_ADMIN, "")
 	}); err != nil {
 		return nil, err
 	}
 	waits := sets.ErasureWaits(e, views, a.raft.Load().Members, a.controller.LatestReports(views))
-	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: index, Done: e.GetDone(), Waiting: waits}}}, nil
+	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: index, Done: e.GetDone(), Waiting: waits, NotReached: earlier}}}, nil
 }

@@ -13,21 +13,29 @@ type LogView struct {
 	Epochs  epoch.Chain
 	Index   uint64
 	lineage Lineage
-	// unmarked has the epochs whose forks bound a read with no mark.
-	unmarked epoch.Chain
+	// all also has the epochs of the clusters that this one was restored from. Their forks bound a read with no mark.
+	all epoch.Chain
 }
 
 // Log returns the present view.
 func (m *Machine) Log() LogView {
 	l := LogView{Epochs: m.epochs, Index: m.index, lineage: m.lineage}
 	if m.has(markedReads) {
-		l.unmarked = m.allEpochs()
+		l.all = m.allEpochs()
 	}
 	return l
 }
 
 // UnmarkedEnd returns the last index that a read with no mark may resume after, if there is such a bound.
-func (l LogView) UnmarkedEnd() (index uint64, bounded bool) { return l.unmarked.UnmarkedEnd() }
+func (l LogView) UnmarkedEnd() (index uint64, bounded bool) { return l.all.UnmarkedEnd() }
+
+// WithEarlierClusters returns the view in which each restore counts as a recovery.
+func (l LogView) WithEarlierClusters() LogView {
+	if len(l.all) > 0 {
+		l.Epochs = l.all
+	}
+	return l
+}
 
 // MarkAt names the log through an index that it has reached.
 func (l LogView) MarkAt(index uint64) *pb.LogMark {
@@ -55,7 +63,7 @@ const (
 	Ahead
 	// UnknownEpoch means that the log has yet to apply the mark's epoch, or else never will.
 	UnknownEpoch
-	// Forked means that a recovery has given up the end of the mark's log, and that the rest is the same.
+	// Forked means that a recovery or a restore has given up the end of the mark's log, and that the rest is the same.
 	Forked
 	// Foreign means that no part of the two logs is known to be the same.
 	Foreign
@@ -63,6 +71,9 @@ const (
 
 // Judge is the one check of a mark that a client brings back. If the mark is Forked, it also returns the last index that is the same.
 func (l LogView) Judge(mark *pb.LogMark) (_ Standing, shared uint64) {
+	if !l.Epochs.Has(mark.GetEpoch()) {
+		l = l.WithEarlierClusters()
+	}
 	switch {
 	case l.Keeps(mark):
 		return Kept, 0

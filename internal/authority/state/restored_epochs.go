@@ -9,11 +9,11 @@ import (
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-// A restored cluster begins a chain of epochs of its own, so that no node or mark of the old one passes. But clients bring numbers and
-// tokens along. For those, the state keeps the earlier clusters' epochs, in which each restore counts as a recovery.
+// A restored cluster begins a chain of epochs of its own, so that no node or backup of the old one passes. But clients bring numbers, marks
+// and tokens along. For those, the state keeps the earlier clusters' epochs, in which each restore counts as a recovery.
 
 func restoreAt(fork uint64, floor wire.Token) *pb.Epoch {
-	return &pb.Epoch{Id: uint64(floor), Fork: fork, TokenFloor: uint64(floor), Vouches: []uint64{uint64(floor)}}
+	return &pb.Epoch{Id: uint64(floor), Fork: fork, Committed: fork, TokenFloor: uint64(floor), Vouches: []uint64{uint64(floor)}}
 }
 
 // allEpochs returns the cluster's own epochs after those of the clusters that it was restored from.

@@ -57,11 +57,6 @@ func TestRestoredClusterRefusesTheOldOnesClients(t *testing.T) {
 	early := put(t, client, "idle", 3)
 	put(t, client, "idle", 2)
 	check(t, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "scans", Shards: 8}))
-	var position []byte
-	for page, err := range client.Feed(deadline(t), driftproof.FeedOptions{}) {
-		check(t, err)
-		position = page.Position
-	}
 	untold := old.config()
 	untold.Cluster = "" // so it must go by the id that it has met
 	worker, err := dial(t, untold).Acquire(deadline(t), "held")
@@ -84,6 +79,11 @@ func TestRestoredClusterRefusesTheOldOnesClients(t *testing.T) {
 		highest = put(t, client, "idle", 1)
 	}
 	highest = max(highest, put(t, client, "made later", 1))
+	var position []byte
+	for page, err := range client.Feed(deadline(t), driftproof.FeedOptions{}) {
+		check(t, err)
+		position = page.Position
+	}
 	following := make(chan error, 1)
 	go func() {
 		for _, err := range client.Read(deadline(t), "idle", driftproof.ReadOptions{Follow: true}) {
@@ -126,7 +126,7 @@ func TestRestoredClusterRefusesTheOldOnesClients(t *testing.T) {
 	}
 	for _, err := range fresh.Feed(deadline(t), driftproof.FeedOptions{Position: position}) {
 		if !errors.Is(err, driftproof.ErrWrongCluster) {
-			t.Errorf("an old position of the feed gave %v", err)
+			t.Errorf("a position from after the backup gave %v", err)
 		}
 		break
 	}
