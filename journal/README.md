@@ -96,6 +96,7 @@ The last column marks each entry whose design has been replaced since.
 | [witness-in-the-record](witness-in-the-record.md) | Noticing that all disks went back in a reboot | |
 | [lapsing-vouches](lapsing-vouches.md) | Ending a vouch that has led to no recovery | |
 | [epochs-for-readers](epochs-for-readers.md) | Marks, positions, settling and backups after a recovery | |
+| [positions-through-a-restore](positions-through-a-restore.md) | Keeping a consumer's own positions through a restore, and the way back to a fork | |
 | [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
 | [a-record-that-cannot-speak](a-record-that-cannot-speak.md) | A record that is missing or has hung, and sets that do not answer after a reboot | |

@@ -36,7 +36,7 @@ It is checked against the old run as a merge is, but for the unchanged blocks, w
 **The store's checksum counts as reading back, for ten minutes and only for the node that had the object made.** The CRC-32C of the whole follows from the blocks' own, which the index has.
 The store works out its own from the bytes that it has joined. The node never tells it the expected one, which a store might just repeat. It never counts where a copy on a disk would go for it, nor in the scrub.
 What is given up is noticing rot in the minute between the two checks, which is like rot a minute later. `models/patch.pml` has three rules that lose events: trusting the copy, telling the checksum, and writing over an object.
-The last needs the store's conditional writes. Without them, a deposed leader's spoiled copy could replace a sound one until the collector has aborted its upload.
+The last relied on the store's conditional writes, [until Ceph was seen to ignore them](bugs/deposed-leaders-patch-replaces-a-sound-object-on-ceph.md).
 
 **Followers evict the new indexes once the leader has written their copies.** No node but the leader knows a run to be clean, so the others kept every new index until the end: 275 GB at 30 days, and 3.4 TB at a year. Rewrites had that fault too.
 

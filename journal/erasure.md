@@ -24,6 +24,7 @@ An erasure goes by the log index of its request.
 2. Each node rewrites its runs that have a trimmed event, moves its bundle log to new files, removes spares, and writes `erased`.
 3. Each server takes a snapshot past that seal, drops its log through there, moves the rest to new files, and writes `log-erased`.
 4. When every node has reported that, the leader commits it. Only then does one node of each set list the archive: before, another could still upload an old run.
+5. From version 8 on, the leader commits that too. Each node then gets rid of [the old indexes](#the-old-indexes), and writes `erased-indexes`.
 
 ## What was not obvious
 
@@ -120,3 +121,17 @@ It takes an earlier `verify` too. A restarted server applies that entry again, a
 Now a verification that nobody has asked about gives way to an erasure after 2 s, and the same run takes 4.4 s. Skipping the entry in a replay would have missed a server that lags.
 
 Reading found a second wait of up to 30 s. The second cut went by service time, which stands still while a large fleet is silent. It is now made at once in that case.
+
+## The old indexes
+
+An archived run's index stays on the nodes' disks, and has the hashes of its subjects. It can be replaced only after the archive's step, and nobody waited for that.
+
+| Option | Why or why not |
+| --- | --- |
+| Never keep an index as a spare | It does nothing about a node that is down or slow |
+| Each node checks its own indexes for trimmed events | Retention keeps trimming, so a clean index looks dirty. An evicted index could also be fetched again afterward |
+| Each node reports a sum of its archived runs, and the leader compares those | Merges keep changing the list, and nothing says when the spares were purged |
+| **The end of the archive's step is committed, and every node then answers once more** | Chosen. A node that sees this in a current ledger knows that the ledger's runs are clean, and waits until none of its own is superseded |
+
+The first draft missed that the archive's step can end with no successor: of a run that keeps no event it is enough that the object is gone, since a full archive may take no upload. Each node then writes the empty run from its own index.
+A node that has left a set since its disk's step removes its runs once more.

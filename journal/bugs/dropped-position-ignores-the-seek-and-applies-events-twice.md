@@ -27,9 +27,10 @@ From version 7 a group remembers that a seek to a time or to the present has mov
 
 ## Cost
 
-One byte for each group in a snapshot. Seeks from before version 7 are not remembered.
+One byte for each group in a snapshot. Seeks from before version 7 are not remembered, so from release 0.8.0 on an empty position is also refused while the share's cursor is still that of such a seek.
+That covers a consumer which was stopped for the seek. One that ran on has overwritten the cursor with its own position, and then nothing tells of the seek. Refusing all older groups instead would stop each share of an export that has no file yet.
 
 ## Test
 
 The end of the conformance rule `AnEmptyOwnPositionMeansTheBeginning`, in which the consumer got all three events again without the fix, and
-`TestAGroupRefusesEmptyPositionsFromAMoveUntilAllOfItGoesToTheStart` in `internal/authority/state`.
+`TestAGroupRefusesEmptyPositionsFromAMoveUntilAllOfItGoesToTheStart` and `TestASeekFromBeforeVersion7StillRefusesAnEmptyPosition` in `internal/authority/state`.

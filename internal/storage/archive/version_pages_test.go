@@ -48,3 +48,16 @@ func TestEachOldVersionIsListedOnceWhereverAPageEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionThatTheLongListingLacksIsFoundByItsName(t *testing.T) {
+	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("prefix") == "" {
+			inFolderOrder()(w, r)
+		} else {
+			inFolderOrder("a.run", "a.run.A.uploading")(w, r)
+		}
+	})
+	if names, err := a.OldVersions(t.Context(), "a.run", "b.run"); err != nil || !slices.Equal(names, []string{"a.run"}) {
+		t.Errorf("the listing gave %v, %v", names, err)
+	}
+}
