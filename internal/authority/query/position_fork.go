@@ -35,7 +35,7 @@ func (p *position) cutAt(fork uint64, sets int) {
 func (f *feedPage) checkKept(req *pb.FeedRequest) error {
 	mark, log, own := f.at.mark(), f.log, clusterSum(f.cfg.Cluster)
 	if f.at.Cluster != own {
-		if log = log.WithEarlierClusters(); !f.at.isOfAny(log.Epochs) {
+		if log = log.WithEarlierClusters(); !f.at.isOfAny(log.Epochs[:len(log.Epochs)-len(f.log.Epochs)]) {
 			return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s, and from no history that this one was restored from: "+
 				"check the address, or else start the feed again", f.cfg.Cluster)
 		}
