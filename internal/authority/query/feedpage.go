@@ -91,6 +91,8 @@ type feedPage struct {
 
 	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
 	missed, skipped passedOver
+	// unbroken has, for each stream of a fresh page, the number after its first consecutive events there.
+	unbroken passedOver
 	// The stream of the last event, its first kept number, and whether it is under the prefix. Its name is in the page.
 	shard        wire.ShardID
 	kept         wire.Seq
@@ -115,6 +117,8 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	}
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
+		return nil, err
+	} else if err := f.noteOvertaken(); err != nil {
 		return nil, err
 	}
 	if f.group != nil {

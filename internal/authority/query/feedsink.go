@@ -91,14 +91,14 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		}
 		f.noteEpoch(e.Index)
 		f.page.addPacked(e)
-		f.events++
+		f.count(id, e.Seq)
 	default:
 		p := f.page
 		if len(p.stream) == 0 {
 			p.stream = appendBytes(p.stream, streamShard, p.name)
 		}
 		p.stream = appendEvent(p.stream, streamEvents, e)
-		f.events++
+		f.count(id, e.Seq)
 	}
 }
 
@@ -110,6 +110,32 @@ func (f *feedPage) noteEpoch(index uint64) {
 	if rank, n := f.ranked.RankAt(index), len(f.epochs); n == 0 || f.epochs[n-1].Rank != rank {
 		f.epochs = append(f.epochs, &pb.EpochStart{Event: uint32(f.events), Rank: rank})
 	}
+}
+
+func (f *feedPage) count(id wire.ShardID, seq wire.Seq) {
+	if f.events++; f.fresh && (f.unbroken[id] == 0 || f.unbroken[id] == seq) {
+		f.unbroken.raise(id, seq+1)
+	}
+}
+
+// noteOvertaken ends a fresh page, for which the nodes have passed over the marks of trims. A trim that came before all of a stream's events
+// in the page is like one from before the feed began. One that came after some of them may have left a gap.
+func (f *feedPage) noteOvertaken() error {
+	if len(f.unbroken) == 0 {
+		return nil
+	} else if len(f.sources) > 1 { // another set's node may have freed events for a trim that this server has yet to apply
+		if err := f.freshen(false); err != nil {
+			return err
+		}
+	}
+	f.server.Peek(func(m *state.Machine) {
+		for id, next := range f.unbroken {
+			if kept, _ := m.Bounds(id); next < kept {
+				f.missed.raise(id, kept)
+			}
+		}
+	})
+	return nil
 }
 
 // cutBefore ends the page before an event. A bundle in the order of the log has no places inside it, so the page
