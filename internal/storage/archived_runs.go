@@ -24,8 +24,11 @@ func (s *set) mayRecord(r catalog.Run) bool {
 }
 
 // comingFromLedger returns the end of the old archived runs while the node has yet to record them, and otherwise 0. It records the oldest first.
-// Meanwhile it asks no peer for that stretch, whose list is long.
+// Meanwhile it asks no peer for that stretch, whose list is long, unless the archive fails: a replacement must not wait for that.
 func (s *set) comingFromLedger() uint64 {
+	if s.recordFails.Load() {
+		return 0
+	}
 	if old := archiver.Old(s.archiver.Committed()); len(old) > 0 && old[len(old)-1].Through > s.recorded.Load() && s.mayRecord(old[len(old)-1]) {
 		return old[len(old)-1].Through
 	}
@@ -36,7 +39,7 @@ func (a archivedSet) Record(ctx context.Context, committed catalog.Runs) error {
 	s := a.s
 	lacking := slices.DeleteFunc(slices.Clone(committed), func(r catalog.Run) bool { return !s.mayRecord(r) })
 	copied, err := s.archiver.WithIndexCopy(ctx, lacking)
-	if err != nil {
+	if s.recordFails.Store(err != nil); err != nil {
 		return err
 	}
 	for batch := range slices.Chunk(copied, recordedAtOnce) {

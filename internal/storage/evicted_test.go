@@ -36,3 +36,29 @@ func TestAnAgeLimitAmongRecentRunsNeedsNoOldObject(t *testing.T) {
 		t.Errorf("the sweep gave %d trims: %v", trims, err)
 	}
 }
+
+func TestALocalRunIsReclaimedBeforeTheArchiveIsAsked(t *testing.T) {
+	t.Parallel()
+	o := newOldSet(t, 1000, 200)
+	o.history.grow(60)
+	o.settle()
+	o.shut()
+	o.open()
+	o.apply()
+	hasEvents := func(r catalog.Run) bool { return !r.Archived && r.Events > 0 }
+	if o.countRuns(hasEvents) == 0 {
+		t.Fatal("it has no local run")
+	}
+	o.history.trimAll()
+	answer, ended := make(chan struct{}), make(chan error)
+	o.bucket.beforeGet.Store(new(func(string) { <-answer }))
+	defer func() { close(answer); <-ended }()
+	go func() {
+		ended <- o.tidy(Trims{First: o.history.first, Last: o.history.lastTrim(), Lead: true}, JobReclaim)
+	}()
+	for deadline := time.Now().Add(time.Minute); o.countRuns(hasEvents) > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the local runs still have their events")
+		}
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -221,4 +223,30 @@ func TestAVerificationUntilATimeReadsTheObjectsFromBeforeAnOutage(t *testing.T) 
 			t.Errorf("until the label %d, it gave %v", label, err)
 		}
 	}
+}
+
+// unlisted is a bucket that can refuse every listing.
+type unlisted struct {
+	archive.Bucket
+	refuses atomic.Bool
+}
+
+func (u *unlisted) List(ctx context.Context) ([]string, error) {
+	if u.refuses.Load() {
+		return nil, os.ErrPermission
+	}
+	return u.Bucket.List(ctx)
+}
+
+func TestANewDiskCopiesItsPeersIndexesWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	n, _, r := withManyObjects(t, 40)
+	bucket, options := &unlisted{Bucket: n.options.Bucket}, n.options
+	bucket.refuses.Store(true)
+	options.Bucket = bucket
+	fresh := n.voter.add(newMem(2), options)
+	fresh.until("it has copied everything", func() bool {
+		_ = fresh.tryArchive(r, false) // which fails
+		return fresh.report().GetCopied() >= n.sealed
+	})
 }

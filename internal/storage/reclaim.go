@@ -69,21 +69,33 @@ func (r round) reclaim() error {
 	local, settled := r.layout.Load().listing.Local, r.settled()
 	local = slices.DeleteFunc(slices.Clone(local), func(in catalog.Run) bool { own, _ := settled.Next(in.After); return own != in })
 	r.repairer.ReassembleTrimmed(r.ctx, among(settled, local, r.archiver.Unread()), r.First, r.Last, r.Lead)
-	began, short := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve)
 	local, archived := slices.DeleteFunc(local, func(in catalog.Run) bool { return in.Events == 0 }), r.archivedToEstimate(settled)
 	r.estimates.forgetAllBut(settled)
-	failure := cmp.Or(r.estimate(local, short), r.estimate(archived, true))
-	runs := among(settled, local, archived)
-	looked := slices.Clone(runs)
-	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
-	due := slices.DeleteFunc(runs, func(in catalog.Run) bool { return !r.estimates.byRun[in.Info].isDue(short && !in.Archived) })
-	r.estimates.due = slices.DeleteFunc(slices.Clone(due), func(in catalog.Run) bool { return !in.Archived })
+	short := !r.hasRoom(mergeReserve)
+
+	// The local runs go first, since the archive may be down.
+	failure := r.estimate(local, short)
+	localLeft, failed := r.rewriteDue(r.dueOf(local, short), short)
+	failure = cmp.Or(failure, failed, r.estimate(archived, true))
+	r.estimates.due = r.dueOf(archived, false)
+	archivedLeft, failed := r.rewriteDue(slices.Clone(r.estimates.due), short)
+	r.problems.noteBacklog(reclaiming, r.cfg.Clock, localLeft || archivedLeft)
+	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, failed, r.mergeSparse(among(settled, local, archived))))
+}
+
+func (r round) dueOf(runs catalog.Runs, short bool) catalog.Runs {
+	return slices.DeleteFunc(slices.Clone(runs), func(in catalog.Run) bool { return !r.estimates.byRun[in.Info].isDue(short) })
+}
+
+// rewriteDue works for a round's time, and reports whether any of the runs are left for the next.
+func (r round) rewriteDue(due catalog.Runs, short bool) (left bool, _ error) {
+	began := r.cfg.Clock.Now()
 	if !short && !r.shortOfRoom.Load() {
 		due = r.withoutExpiring(due)
 	}
-	due, failed := r.expireGroups(due, began)
-	failure = cmp.Or(failure, failed)
+	due, failure := r.expireGroups(due, began)
 	// The runs that keep the least go first: they free space soonest, and their rewrites need the least.
+	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
 	slices.SortStableFunc(due, func(a, b catalog.Run) int { return cmp.Compare(dead(b), dead(a)) })
 	var turn uploadTurn
 	for ; len(due) > 0 && r.ctx.Err() == nil && r.cfg.Clock.Now().Sub(began) < roundLasts; due = due[1:] {
@@ -96,8 +108,7 @@ func (r round) reclaim() error {
 		}
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, true)
 	}
-	r.problems.noteBacklog(reclaiming, r.cfg.Clock, len(due) > 0 || turn.waits)
-	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeSparse(looked)))
+	return len(due) > 0 || turn.waits, failure
 }
 
 func (r round) mayRewrite(in catalog.Run) bool { return r.Lead || !in.Archived }
@@ -129,10 +140,12 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 		stale = stale[:2*oldestPerRound]
 	}
 	var ids []wire.ShardID
+	var outage bool // which is not met once for each run
 	for _, in := range stale {
 		e := known.byRun[in.Info]
-		if e.turn = known.turns; e.sample == nil && r.ctx.Err() == nil {
-			failure = cmp.Or(failure, r.drawSample(in, e))
+		if e.turn = known.turns; e.sample == nil && r.ctx.Err() == nil && !outage {
+			err := r.drawSample(in, e)
+			failure, outage = cmp.Or(failure, err), in.Archived && mayBeOutage(err)
 		}
 		for _, event := range e.sample {
 			ids = append(ids, event.Shard)
@@ -144,7 +157,10 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 	for _, in := range stale {
 		e := known.byRun[in.Info]
 		e.count(r.Trims, clock.Steady(r.cfg.Clock).Now())
-		failure = cmp.Or(failure, r.countIfClose(in, e))
+		if !outage {
+			err := r.countIfClose(in, e)
+			failure, outage = cmp.Or(failure, err), in.Archived && mayBeOutage(err)
+		}
 	}
 	return failure
 }

@@ -23,6 +23,9 @@ type sample struct {
 	unixMilli int64
 }
 
+// byTime reports whether the search is for a time. Its first probe is then the last event, so an outage of a whole set shows at once.
+func (g *guesser) byTime() bool { return g.unixMilli != 0 }
+
 // next returns a number from first on and below end.
 func (g *guesser) next(first, end wire.Seq) wire.Seq {
 	if g.probes++; g.probes == 1 {

@@ -84,16 +84,30 @@ func (a Call) search(ctx context.Context, s stream, first, end wire.Seq, early f
 }
 
 func (a Call) searchWith(ctx context.Context, s stream, first, end wire.Seq, guess guesser, early func(storage.Event) bool) (wire.Seq, error) {
+	// The events that cannot be read are usually the oldest, in an archive that is down. So the search goes on after the last that has
+	// failed, and fails only if the answer may lie there.
+	var failedAt wire.Seq
+	var failure error
 	for first < end {
-		middle := guess.next(first, end)
+		var middle wire.Seq
+		switch {
+		case failedAt < first:
+			middle = guess.next(first, end)
+		case failedAt+1 >= end:
+			return 0, failure
+		default:
+			middle = failedAt + (end-failedAt+1)/2
+		}
 		e, found, err := a.firstHeld(ctx, s, middle, end)
 		isEarly := found && early(e)
 		if found {
 			guess.note(e, isEarly)
 		}
 		switch {
-		case err != nil:
+		case err != nil && (!guess.byTime() || ctx.Err() != nil):
 			return 0, err
+		case err != nil:
+			failedAt, failure = middle, err
 		case isEarly:
 			first = e.Seq + 1
 		case (!found || e.Seq > middle) && a.firstKept(s.id) > middle: // a trim has overtaken the search

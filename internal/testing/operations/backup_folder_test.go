@@ -11,10 +11,14 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-// backupFolder returns one that holds only its mark.
+// marks is how many files show that a folder is the right one for backups.
+const marks = 2
+
+// backupFolder returns one that holds only those.
 func backupFolder(t *testing.T) string {
 	dir := t.TempDir()
-	check(t, backup.Mark(dir))
+	_, err := backup.Identify(dir)
+	check(t, errors.Join(err, backup.Mark(dir)))
 	return dir
 }
 
@@ -57,8 +61,8 @@ func TestAStrayBackupDoesNotVouchForAMountPoint(t *testing.T) {
 	check(t, errors.Join(os.Rename(point, point+".share"), os.Rename(point+".bare", point)))
 	fails(t, from(here), "no backup was taken", "not mounted")
 
-	marks, _ := filepath.Glob(filepath.Join(point, backup.FolderMark+"*"))
-	for _, mark := range marks {
+	files, _ := filepath.Glob(filepath.Join(point, backup.FolderMark+"*"))
+	for _, mark := range files {
 		check(t, os.Remove(mark))
 	}
 	fails(t, from(t.TempDir()), "no backup was taken", "not mounted")

@@ -314,7 +314,7 @@ func TestBackupOfADamagedRunFailsAndLeavesNoFile(t *testing.T) {
 	check(t, errors.Join(err, f.Close()))
 	dir := backupFolder(t)
 	fails(t, c.command("backup", filepath.Join(dir, "b")), "no backup was taken", "damaged")
-	if entries, _ := os.ReadDir(dir); len(entries) > 1 {
+	if entries, _ := os.ReadDir(dir); len(entries) > marks {
 		t.Errorf("it left %v", entries)
 	}
 }
@@ -413,7 +413,7 @@ func TestBackupsWhileServersFail(t *testing.T) {
 		go func() { ended <- taking.Wait() }()
 		// The command makes its file just before it asks for the cut.
 		for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
-			if entries, _ := os.ReadDir(dir); len(entries) > 1 {
+			if entries, _ := os.ReadDir(dir); len(entries) > marks {
 				break
 			}
 		}
@@ -428,7 +428,7 @@ func TestBackupsWhileServersFail(t *testing.T) {
 		}
 		if err := <-ended; err != nil {
 			t.Logf("round %d: the backup failed", round)
-			if entries, _ := os.ReadDir(dir); len(entries) > 1 {
+			if entries, _ := os.ReadDir(dir); len(entries) > marks {
 				t.Errorf("round %d: a failed backup left %v", round, entries)
 			}
 			continue
