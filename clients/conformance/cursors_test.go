@@ -2,6 +2,8 @@ package conformance
 
 import (
 	"encoding/base64"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -205,13 +207,16 @@ func aRecoveryMakesNoReaderSkipOrRepeat(w *world) {
 	goBack()
 	w.await("the vouch is taken", func() bool { return w.client.Admin().Vouch(w.ctx, server.ID) == nil })
 	refusal := d.start(command{Op: "feed", Prefix: "arrivals", Position: past}).fails("wrong_cluster").Message
-	_, advised, _ := strings.Cut(refusal, "base64 position ")
-	atFork, err := base64.StdEncoding.DecodeString(advised)
-	w.equal("whether this gives a position: "+refusal, err == nil && len(atFork) > 0, true)
+	advice := regexp.MustCompile(`the mark (\S+) .*position ([\w+/=]+)`).FindStringSubmatch(refusal)
+	w.equal("whether this gives a mark and a position: "+refusal, advice != nil, true)
+	atFork, err := base64.StdEncoding.DecodeString(advice[2])
+	w.must(err)
 	w.must(w.client.Admin().PutGroup(w.ctx, driftproof.Group{Name: "billing", Prefix: "arrivals", Shares: 1, FromNow: true}))
 	w.publish("arrivals", "second", "third")
 
-	w.equal("a feed from that position", d.do(command{Op: "feed", Prefix: "arrivals", Position: atFork}).Events, "[second third]")
+	undone := d.start(command{Op: "read", Shard: "arrivals/0", From: 3, Mark: advice[1]}).fails("wrong_cluster").Seq
+	all := []string{"arrivals/0 1 kept", "arrivals/0 2 second", "arrivals/0 3 third"}
+	w.equal("a feed from that position", d.do(command{Op: "feed", Prefix: "arrivals", Position: atFork}).Events, fmt.Sprint(all[undone-1:]))
 	w.equal("the first reused number", d.start(command{Op: "read", Shard: "arrivals/0", From: 3}).fails("wrong_cluster").Seq, 2)
 	w.equal("a read from there", d.do(command{Op: "read", Shard: "arrivals/0", From: 2}).Events, "[second third]")
 	w.equal("an unchecked read", d.do(command{Op: "read", Shard: "arrivals/0", From: 3, Mark: "any"}).Events, "[third]")

@@ -94,9 +94,16 @@ func feedsThroughARestore(t *testing.T, storageSets int) {
 	streams = append(streams, "made later")
 	write(client)
 	read(&follower)
-	for range 2 { // each ends a window, so that one run has both sides of the fork
+	for range 4 { // each ends a window
+		put(t, client, streams[0], 1)
 		old.backup()
 	}
+	eventually(t, func() error { // so that one run has both sides of the fork
+		if merged, _ := filepath.Glob(filepath.Join(old.Servers[0].Dir, "runs", "000000000001-*-L[1-9]-*")); len(merged) == 0 {
+			return errors.New("the first runs have not been merged")
+		}
+		return nil
+	})
 	read(&ownTables{last: map[string]driftproof.Seq{}})
 	check(t, old.Close())
 
