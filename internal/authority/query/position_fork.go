@@ -42,7 +42,7 @@ func (f *feedPage) checkKept(req *pb.FeedRequest) error {
 		f.at.Cluster = own
 	}
 	switch standing, fork := log.Judge(mark); {
-	case standing == state.Forked && fork >= state.Origin && !f.wasOlder(mark) && !(log.Fits(mark) && f.isSaved(req)):
+	case standing == state.Forked && fork >= state.Origin && !f.wasOlder(mark) && (!log.Fits(mark) || !f.isSaved(req)):
 		passed := f.at.hasPassed(fork)
 		if f.at.cutAt(fork, len(f.sources)); passed {
 			return f.pastFork(mark, fork)
