@@ -16,6 +16,7 @@ type client struct {
 	Chooser
 	wakeAt                       clock.Instant
 	probes, pathProbes, openings int
+	onSweep                      func()
 }
 
 func (c *client) WakeAt(at clock.Instant) { c.wakeAt = at }
@@ -25,13 +26,13 @@ func (c *client) ProbePath()              { c.pathProbes++ }
 func (*client) Unreachable() bool         { return false }
 func (c *client) OpenPath(bool, int)      { c.openings++ }
 func (*client) ClosePath()                {}
-func (*client) Sweep()                    {}
+func (c *client) Sweep()                  { c.onSweep() }
 
 func newClient() *client { return startIn(0) }
 
 // startIn returns a client whose first renewal and whose path took so long.
 func startIn(d time.Duration) *client {
-	c := &client{wakeAt: Never}
+	c := &client{wakeAt: Never, onSweep: func() {}}
 	c.Chooser = New(c, rand.New(rand.NewPCG(1, 2)))
 	c.Advance(clock.Instant(time.Hour))
 	c.SetCrowd(true)
@@ -186,5 +187,16 @@ func TestAnIdleConnectionIsWellAgainOnceItsDoorIs(t *testing.T) {
 	}
 	if c.Door() != Well || c.watch.inDoubt() {
 		t.Errorf("its verdict is %d", c.Door())
+	}
+}
+
+func TestAPathThatOneCheckClosesIsNotProbedByTheNext(t *testing.T) {
+	c := newClient()
+	c.pass(2 * sweepEvery)
+	c.AwaitOnPath(true)
+	c.set(ofConnection, c.due[ofPath])
+	c.onSweep = c.ReplacePath // as what it sends does, after a long pause
+	if c.pass(time.Second); c.PathWorks() || c.pathProbes > 0 {
+		t.Errorf("the closed path was probed %d times", c.pathProbes)
 	}
 }

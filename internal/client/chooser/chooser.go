@@ -82,7 +82,8 @@ func (c *Chooser) Advance(now clock.Instant) { c.now = now }
 
 // Check follows Host.WakeAt.
 func (c *Chooser) Check() {
-	for which, at := range c.due {
+	for which := range c.due {
+		at := c.due[which] // an earlier check may have taken it back
 		if at > c.now {
 			continue
 		}

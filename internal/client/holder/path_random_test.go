@@ -123,3 +123,33 @@ func TestEveryAppendIsStoredOnceTheTroubleEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestLongPausesAtAnyMomentLoseNoAppend(t *testing.T) {
+	for seed := range uint64(1500) {
+		h, l := withPath(t)
+		d := &randomDoor{pathHarness: h, Rand: rand.New(rand.NewPCG(seed, 1)), trouble: 1, next: map[wire.ShardID]wire.Seq{}}
+		h.core.doors.SetCrowd(seed%2 == 0)
+		h.session.duration = time.Hour
+		h.pass(testLease / 2)
+		h.reply(take(h.harness, (*pb.Request).GetRenew), time.Hour)
+		leases, appended := []*Lease{l, h.acquire("b")}, 0
+		for range 100 {
+			for range []int{0, 1, 2, 40}[d.IntN(4)] {
+				if leases[d.IntN(2)].Append(0, nil, [][]byte{make([]byte, []int{10, 200, 5000}[d.IntN(2+int(seed/2%2))])}) == nil {
+					appended++
+				}
+			}
+			if d.step(); d.chance(0.05) {
+				h.boot = h.boot.Add(datagram.PathLifetime/2 + time.Second)
+				h.core.Advance(h.boot)
+			}
+		}
+		d.trouble = 0
+		for end := h.boot.Add(time.Minute); len(h.answers) < appended && h.boot < end; {
+			d.step()
+		}
+		if stored := slices.DeleteFunc(h.answers, func(a Answer) bool { return a.Outcome != Stored }); len(stored) != appended {
+			t.Fatalf("seed %d: %d of %d appends are stored", seed, len(stored), appended)
+		}
+	}
+}

@@ -33,11 +33,13 @@ func (h *pathHarness) CallOnPath(id uint64, r *pb.Request) {
 }
 
 func (h *pathHarness) ProbePath() uint32 {
+	h.want("a path to probe", h.open)
 	h.pathProbes, h.packets = h.pathProbes+1, h.packets+1
 	return h.packets
 }
 
 func (h *pathHarness) SendOnPath(item []byte, slot wire.WindowSlot) uint32 {
+	h.want("a path to send on", h.open)
 	h.SendAppend(item)
 	last := len(h.appends) - 1
 	h.want("the slot in the tag", wire.WindowSlotOf(h.appends[last].Tag) == slot && slot != 0)
