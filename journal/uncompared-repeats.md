@@ -54,14 +54,16 @@ Such a door does not say whether it has compared a repeat. We had guessed that t
 | **It asks for the next number, since the door has compared the repeats if they end there** | Chosen. It costs one call for each answer with repeats, and only at such a door |
 
 That holds only for a sender that knows its running checksum. One that starts midway is refused when it opens at such a door. If it comes to one later, it needs the inbox's mark, or it stops.
-By then the door may have stored the new events of that one call, behind repeats that nobody compared. The caller gets a conflict for all of them.
+In 0.7.0 the door [could by then have stored the new events of that call](bugs/old-door-stores-new-events-behind-repeats-that-differ.md), so 0.7.1 ends the call at the last repeat.
+
+Release 0.8.0 never runs beside such a door, and has none of this code. Its Java, Python and TypeScript clients refuse a given id until the cluster has version 7.
 
 A retry without a mark stays refused if its call was stored before version 7, or began with repeats. In the first case nothing is left to compare it with.
 In the second, the publish's head would have to carry the call's start, which is a change of format for a fault that loses nothing.
 
 ## The Go client of 0.6.0
 
-That client confirms repeats in its own process, from the answer to `FindInbox`, and sends nothing that a door could refuse. These ways to stop it were weighed against its source, and none was built.
+That client confirms repeats in its own process, from the answer to `FindInbox`, and sends nothing that a door could refuse. These ways to stop it were weighed against its source, and none was built for 0.7.0.
 
 | The door | Against it |
 | --- | --- |
@@ -70,4 +72,22 @@ That client confirms repeats in its own process, from the answer to `FindInbox`,
 | Doubts only the events before the last publish | It has many publishes on their way, so its retry begins before that one |
 | Doubts them only when the id has been idle | A source that is restarted at once would still lose events, and a replay from 1, which that release's manual advises, would fail |
 
-So the fault stays in the known issues for as long as that client can connect. We had first written it as an assumption, which it is not.
+We had first written the fault as an assumption, which it is not.
+
+For version 8 the aim was to refuse that client, and keep the one of 0.7.0 working. That needs a difference that a door can see, and a comparison of the two sources found no usable one.
+
+| Where we looked | Result |
+| --- | --- |
+| The hello, the look-up, the publish and the ids of calls | They are the same bytes |
+| An answer that stops only the earlier one | The three fields that 0.7.0 added can only make it refuse more |
+| A frame or a field that only the earlier one cannot read | Both pass over unknown frames, and fail at the same garbled ones. The one field that 0.7.0 dropped is in a message between nodes |
+| Datagrams, and the request for a bulletin | They differ, but a client may have neither UDP nor TLS |
+| Telling it to ask again in 20 s | 0.6.0 asks within 3.4 s, and 0.7.0 waits. But each failover would stall a producer for 5 s, and a paused client would pass for the later one |
+| **A version in the hello, from 0.8.0 on** | Chosen. It also stops 0.7.0, so the refusal is as narrow as we could make it |
+
+Only the look-up of a used id of the program's own is refused. A running producer needs that too, after a failover, and the command makes one when it ends. So the door notes the running checksums of the publishes on the connection,
+and answers once after each publish if the inbox's checksum is among them. We first answered only after a refused publish, which failed the command's last look-up.
+A producer whose connection breaks between a publish and its look-up stops with the refusal, and loses nothing.
+
+Two cases remain a known issue. One is an issued id that was saved and given again. Every producer of 0.7.0 has such an id by default, and the same rule would stop some of them in a double fault.
+The other is two producers of one client that use the same id at the same time, whose look-ups a door cannot tell apart.

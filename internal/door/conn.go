@@ -46,8 +46,10 @@ type conn struct {
 	frames *wire.Reader
 	out    *wire.Outbox
 	bundler.Account
-	key  *pb.Key // set by the handshake
-	full error   // the refusal, if it came while the door was full
+	key *pb.Key // set by the handshake
+	// earlier is set by the handshake too, unless the client names its version.
+	earlier *earlierProducers
+	full    error // the refusal, if it came while the door was full
 
 	dropAt     atomic.Int64  // the beat by which more of the frame being read must come, or 0
 	unanswered atomic.Int32  // requests
@@ -182,6 +184,9 @@ func (c *conn) handshake() error {
 	}
 	c.frames.Limit, c.frames.Admit, c.frames.Unasked = maxClientFrame, c.awaitRoom, sampleBytes
 	c.isStandby = hello.GetStandby()
+	if hello.GetVersion() == 0 {
+		c.earlier = new(earlierProducers)
+	}
 	if err := d.admitKeyed(c); err != nil {
 		return err
 	}
@@ -283,7 +288,7 @@ func (c *conn) onRequest(body []byte) error {
 	case paged && unread.isBehind(c.out):
 		reply(behind)
 	default:
-		c.door.handle(from, c.key, req, c.door.sessions.watch(c, req, reply))
+		c.door.handle(from, c.key, req, c.door.sessions.watch(c, req, c.screenLookUp(req.GetFindInbox(), reply)))
 	}
 	return nil
 }

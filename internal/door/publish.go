@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // To a door, a publish is an append that comes in a request. Its producer has coded it, and the servers decide it.
@@ -62,7 +61,7 @@ type publisher struct {
 }
 
 func (c *conn) onPublish(id uint64, item []byte) {
-	if err := c.checkEpoch(item); err != nil {
+	if err := c.checkHead(item); err != nil {
 		c.out.SendCall(wire.TypeReply, id, pb.Failure(err))
 		return
 	}
@@ -76,19 +75,21 @@ func (c *conn) onPublish(id uint64, item []byte) {
 	}
 }
 
-// checkEpoch refuses a publish that names no epoch, if the servers would fence it and its client would send it again for ever.
+// checkHead refuses a publish that names no epoch, if the servers would fence it and its client would send it again for ever.
 // A client of 0.6.0 that began at version 5 must get through, since it names the epoch as soon as it has looked its producer up.
-func (c *conn) checkEpoch(item []byte) error {
+func (c *conn) checkHead(item []byte) error {
 	var a wire.Append
 	if _, _, _, err := wire.ParseTagged(item, &a); err != nil || !a.IsSave() {
 		return nil //nolint:nilerr // the intake refuses it
 	}
 	save, err := a.Save()
 	switch head, ok := inbox.ParseHead(save.Cursor); {
-	case err != nil || !ok || head.Epoch != 0:
+	case err != nil || !ok:
+	case head.Epoch != 0:
+		c.earlier.notePublish(&head, save.Number, save.Number+uint64(a.Events()))
 	case head.Producer.IsStopped(0, c.door.upstream.Epochs().ForPublishes()):
 		return inbox.ErrNoEpoch
-	case head.Producer == c.lookedUp && c.door.version() >= version.V7:
+	case head.Producer == c.lookedUp:
 		return pb.Errorf(pb.Code_CODE_REFUSED, "from cluster version 7 on, a publish must name its epoch: rebuild this program with a client of 0.6.0 or later")
 	}
 	return nil

@@ -7,12 +7,10 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestOnlyAClientThatCannotNameAnEpochIsStoppedForIt(t *testing.T) {
 	r := newRig(t)
-	must(0, r.door.cfg.Net.Versions().Learn(version.V7, ""))
 	c := r.greet()
 	publish := func(producer string, epoch uint32) {
 		in := &pb.Inbox{Partitions: 1, Next: 1, Epoch: epoch}
@@ -35,5 +33,26 @@ func TestOnlyAClientThatCannotNameAnEpochIsStoppedForIt(t *testing.T) {
 	publish("log", 0)
 	if refusal := c.reply().GetError(); !strings.Contains(refusal.GetMessage(), "0.6.0 or later") {
 		t.Errorf("a client that has been told the epoch, and still names none, got %v", refusal)
+	}
+}
+
+func TestAnEarlierClientIsToldOnlyOfItsOwnEventsAndOnlyOnce(t *testing.T) {
+	var e earlierProducers
+	id := must(inbox.ParseID("log"))
+	for n := range uint64(3 * mostMarks) {
+		e.notePublish(&inbox.Head{Producer: id, Before: 1 + 7*n, Added: 7}, 1+n, 2+n)
+	}
+	const next = 3*mostMarks - 64
+	own := &pb.Inbox{Next: next, RunningSum: 1 + 7*(next-1)}
+	want := func(when string, found *pb.Inbox, told bool) {
+		if e.isRunning(id, found) != told {
+			t.Errorf("%s, want it told: %v", when, told)
+		}
+	}
+	want("with another's events", &pb.Inbox{Next: next, RunningSum: 5}, false)
+	want("with its own", own, true)
+	want("a second time", own, false)
+	if len(e.marks)+len(e.olderMarks) > 2*(mostMarks+3) {
+		t.Error("it keeps ever more marks")
 	}
 }

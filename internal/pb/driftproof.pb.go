@@ -2693,7 +2693,8 @@ type PublishRequest struct {
 	// Set it if your readers tolerate that. See journal/bugs/publish-without-a-producer-is-stored-twice.md.
 	AtLeastOnce bool `protobuf:"varint,7,opt,name=at_least_once,json=atLeastOnce,proto3" json:"at_least_once,omitempty"`
 	// Lets a call succeed with `uncompared` set, where it would get CONFLICT. It is off because such an answer confirms
-	// nothing. Set it to go over a source again from number 1, in several calls. See journal/uncompared-repeats.md.
+	// nothing. Set it to go over a source again from number 1, in several calls. Each must have it, and each but the
+	// first the `mark` of the answer before it. See journal/uncompared-repeats.md.
 	Replay        bool `protobuf:"varint,8,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2793,11 +2794,10 @@ type PublishResponse struct {
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How many of the call's first events had been stored before.
 	Repeated uint32 `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	// For the producer's next call. It is empty before cluster version 6.
+	// For the producer's next call.
 	Mark string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
-	// The inbox has these numbers, but compares their events only when a later call reaches its latest. Until an answer
-	// has this false, they are not confirmed. A door of 0.6.0 never sets it, and so says nothing of its repeats.
-	// Before cluster version 7, no later answer confirms the repeats of a call without `replay`.
+	// The inbox has these numbers, but compares their events only when a later call reaches its latest. They are confirmed
+	// once the answer to a later call of the same replay has this false.
 	Uncompared    *bool `protobuf:"varint,5,opt,name=uncompared,proto3,oneof" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,7 +32,9 @@ type Hello struct {
 	// The last Welcome.founding that it has had, if any.
 	Founding uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The client has another door, and keeps this connection idle in case that one fails.
-	Standby       bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The newest cluster version that a Go client's release knows. Releases before 0.8.0 leave it out.
+	Version       uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *Hello) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Hello) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Welcome is sent again whenever the set of doors changes.
@@ -4509,12 +4518,13 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1fdriftproof/internal/pools.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"i\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1fdriftproof/internal/pools.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"\x83\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandby\"\xf3\x04\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\"\xf3\x04\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +

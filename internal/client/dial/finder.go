@@ -22,6 +22,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // dialTimeout bounds connecting and the handshake together.
@@ -102,7 +103,7 @@ func (f *Finder) RecoveryFloor() *uint64 { return f.recoveryFloor.Load() }
 func (f *Finder) hello(standby bool) *pb.Hello {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return &pb.Hello{Cluster: f.cluster, Founding: f.founding, Key: f.config.Key, Standby: standby}
+	return &pb.Hello{Cluster: f.cluster, Founding: f.founding, Key: f.config.Key, Standby: standby, Version: version.Newest}
 }
 
 // Learn takes a later Welcome of a connection. Only the active door is believed about where the others are.

@@ -49,6 +49,9 @@ func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.Pub
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	case (from.id == "") != (from.Number == 0) || from.Number > inbox.MaxNumber:
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "`producer` and `number` go together, and a producer numbers its events from 1, with no gaps")
+	case req.GetReplay() && from.Number > max(at.Number, 1): // the inbox would take the call for a retry, and confirm the earlier ones unseen
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a call with `replay` that goes on from number %d needs the `mark` of the answer before it, "+
+			"since the earlier events are compared by that", from.Number)
 	case from.id == "":
 		if err := s.checkUnnumbered(ctx, req); err != nil {
 			return nil, err
@@ -136,8 +139,7 @@ func (p published) response(id string) *pb.PublishResponse {
 	return &pb.PublishResponse{Producer: id, Next: p.Number, Mark: p.String(), Repeated: uint32(p.repeated), Uncompared: &p.uncompared}
 }
 
-// skip passes those of the messages that the inbox has. Before version 7 it only tells a caller without `replay` that
-// they are not compared, since no retry without a mark can be then, and the clients of 0.6.0 cannot ask for a replay.
+// skip passes those of the messages that the inbox has.
 func skip(in *pb.Inbox, id inbox.Producer, from inbox.Mark, messages []wire.Message, replay bool) (published, error) {
 	to, err := inbox.Skip(in, id, from, messages)
 	if err != nil {
@@ -145,10 +147,7 @@ func skip(in *pb.Inbox, id inbox.Producer, from inbox.Mark, messages []wire.Mess
 	}
 	compared, err := inbox.Compared(in, from, to)
 	p := published{to, int(to.Number - from.Number), !compared}
-	switch {
-	case !replay && in.GetLastPublish() == 0:
-		return p, nil
-	case !replay && !compared && err == nil:
+	if !replay && !compared && err == nil {
 		return p, pb.Errorf(pb.Code_CODE_CONFLICT, "the inbox has this producer's numbers below %d already, and compares their events only together: "+
 			"go on from %[1]d, or send them all with `replay`, as the clients do from 0.7.0 on, or give new events a new id", in.GetNext())
 	}

@@ -90,12 +90,11 @@ func TestAPublishNeedsAProducer(t *testing.T) {
 	}
 }
 
-func TestBeforeVersion7ADoorSaysWhatItCannotCompare(t *testing.T) {
-	in, repeats := &pb.Inbox{Epoch: 1, Next: 50, RunningSum: 7}, make([]wire.Message, 5)
-	if p, err := skip(in, inbox.Producer{}, inbox.Begin(in, 30), repeats, false); err != nil || !p.uncompared {
-		t.Errorf("a call without replay gave %+v, %v", p, err)
-	}
-	if _, err := skip(in, inbox.Producer{}, inbox.Begin(in, 30), repeats, true); pb.CodeOf(err) != pb.Code_CODE_CONFLICT {
-		t.Errorf("a call with replay gave %v", err)
+func TestADoorRefusesRepeatsThatItCannotCompare(t *testing.T) {
+	in, repeats := &pb.Inbox{Epoch: 1, Next: 50, RunningSum: 7, LastPublish: 50}, make([]wire.Message, 5)
+	for _, replay := range []bool{false, true} {
+		if _, err := skip(in, inbox.Producer{}, inbox.Begin(in, 30), repeats, replay); pb.CodeOf(err) != pb.Code_CODE_CONFLICT {
+			t.Errorf("a call with replay %v gave %v", replay, err)
+		}
 	}
 }

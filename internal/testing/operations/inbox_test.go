@@ -114,12 +114,19 @@ func TestADoorConfirmsOnlyRepeatsThatItHasCompared(t *testing.T) {
 	publish(20, "xyf", "", "CONFLICT")
 	publish(20, "xy", "", "CONFLICT")
 	publish(17, "xyz", "", "CONFLICT")
-	publish(17, "xyzdefg", `, "replay": true`, "CONFLICT")
+	markOf := func(answer string) string {
+		var a struct{ Mark string }
+		check(t, json.Unmarshal([]byte(answer), &a))
+		return `, "replay": true, "mark": "` + a.Mark + `"`
+	}
+	publish(17, "xyzdefg", markOf(publish(0, "", "", `"next":"23"`)), "CONFLICT")
+	outdated := markOf(publish(1, header+"x", `, "replay": true`, `"uncompared":true`))
+	publish(18, "yz", outdated, `"uncompared":true`)
+	publish(20, "defg", `, "replay": true`, "INVALID") // it would pass for a retry of the last publish
+	publish(20, "defg", outdated, "INVALID")
 	publish(1, header+"x", "", "CONFLICT")
 	for first, want := range map[string]string{"x": "CONFLICT", "a": `"uncompared":false`} {
-		var answer struct{ Mark string }
-		check(t, json.Unmarshal([]byte(publish(1, header+first, `, "replay": true`, `"uncompared":true`)), &answer))
-		publish(18, "bcdef", `, "replay": true, "mark": "`+answer.Mark+`"`, want)
+		publish(18, "bcdef", markOf(publish(1, header+first, `, "replay": true`, `"uncompared":true`)), want)
 	}
 	publish(23, "g", "", `"next":"24"`, `"repeated":0`)
 }

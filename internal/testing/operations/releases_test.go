@@ -4,6 +4,8 @@ package operations
 
 import (
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -41,15 +43,62 @@ func startWithProgram(t *testing.T, program string, config local.Config, args ..
 	return c
 }
 
-// The command of 0.6.0 confirms repeats in its own process, from an answer that its resumes and retries need too.
-func TestKnownBugTheEarlierCommandConfirmsRepeatsThatItHasNotCompared(t *testing.T) {
-	c, earlier := startSets(t, local.Config{Servers: 1}), releases.Earlier(t)
+// publishWith runs an earlier release's command.
+func (c cluster) publishWith(program, producer, from, lines string) (string, error) {
+	cmd := exec.Command(program, "publish", "in", "--producer", producer, "--from", from)
+	cmd.Env, cmd.Stdin = c.env(), strings.NewReader(lines)
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+func TestAnEarlierCommandMayNotGoOnWithAnIDOfItsOwn(t *testing.T) {
+	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
-	publish := func(from, lines string) error {
-		cmd := exec.Command(earlier, "publish", "in", "--producer", "scans.csv", "--from", from)
-		cmd.Env, cmd.Stdin = c.env(), strings.NewReader(lines)
-		return cmd.Run()
+	_, err := c.publishWith(earlier, "scans.csv", "1", longHeader+"a\nb\nc\nd\n")
+	check(t, err)
+	if out, err := c.publishWith(earlier, "scans.csv", "17", "x\ny\nz\nd\n"); err == nil || !strings.Contains(out, "0.8.0 or later") {
+		t.Errorf("other lines under numbers that were taken got %v: %s", err, out)
 	}
-	check(t, publish("1", longHeader+"a\nb\nc\nd\n"))
-	knownbug.Expect(t, publish("17", "x\ny\nz\nd\n") == nil, "other lines were confirmed under numbers that were taken")
+}
+
+func TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers(t *testing.T) {
+	c, earlier := startSets(t, local.Config{}), releases.Earlier(t)
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	cmd := exec.Command(earlier, "publish", "in", "--producer", "scans.csv")
+	cmd.Env, cmd.Stderr = c.env(), t.Output()
+	in, err := cmd.StdinPipe()
+	check(t, err)
+	check(t, cmd.Start())
+	const lines = 100_000
+	for _, n := range c.Servers {
+		_, err = in.Write([]byte(strings.Repeat("scan\n", lines)))
+		check(t, err)
+		n.Kill()
+		check(t, n.Start(deadline(t)))
+		c.healthy()
+	}
+	stored := func(count int) {
+		eventually(t, func() error {
+			if found := c.post("Publish", `{"inbox": "in", "producer": "scans.csv"}`); !strings.Contains(found, fmt.Sprintf(`"next":"%d"`, count+1)) {
+				return fmt.Errorf("want %d lines: %s", count, found)
+			}
+			return nil
+		})
+	}
+	stored(len(c.Servers) * lines)
+	_, err = in.Write([]byte("last\n"))
+	check(t, errors.Join(err, in.Close(), cmd.Wait()))
+	stored(len(c.Servers)*lines + 1)
+}
+
+// The command of 0.6.0 confirms repeats in its own process, from an answer that every producer of 0.7.0 needs after a failover.
+func TestKnownBugTheEarlierCommandConfirmsRepeatsUnderAnIssuedID(t *testing.T) {
+	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	var issued struct{ Producer string }
+	check(t, json.Unmarshal([]byte(c.post("Publish", `{"inbox": "in"}`)), &issued))
+	_, err := c.publishWith(earlier, issued.Producer, "1", longHeader+"a\nb\nc\nd\n")
+	check(t, err)
+	_, err = c.publishWith(earlier, issued.Producer, "17", "x\ny\nz\nd\n")
+	knownbug.Expect(t, err == nil, "other lines were confirmed under numbers that were taken")
 }

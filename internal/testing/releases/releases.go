@@ -12,11 +12,17 @@ import (
 const earlierCommit = "93bd355b"
 
 // Earlier returns the path of that release's own program. It needs the repository's history.
-func Earlier(t *testing.T) string {
+func Earlier(t *testing.T) string { return At(t, earlierCommit) }
+
+// Commit060 is that of release 0.6.0, whose clients and doors do not compare all of a producer's repeats.
+const Commit060 = "daddc1d4"
+
+// At is Earlier for any commit.
+func At(t *testing.T, commit string) string {
 	source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
-	run(t, "git", "-C", run(t, "git", "rev-parse", "--show-toplevel"), "archive", "--output", archive, earlierCommit)
+	run(t, "git", "-C", run(t, "git", "rev-parse", "--show-toplevel"), "archive", "--output", archive, commit)
 	run(t, "tar", "-x", "-f", archive, "-C", source)
-	return Build(t, source, earlierCommit)
+	return Build(t, source, commit)
 }
 
 // Build returns the path of the program that a source tree gives, under a release's name.
