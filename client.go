@@ -355,6 +355,7 @@ func (c *Client) shutdown(ctx context.Context, limit time.Duration) error {
 	c.lock()
 	c.beginClosing()
 	c.unreported.closing = true
+	c.unreported.closers++
 	c.unlock()
 	drained := make(chan struct{})
 	go func() {
@@ -410,6 +411,7 @@ func (c *Client) awaitSettled(ctx context.Context) error {
 // unreported keeps, for a close to return, the failures of events that leases and producers had taken. The client's lock guards it.
 type unreported struct {
 	closing  bool // from then on it keeps even those that a call returns too
+	closers  int  // that are waiting
 	failures map[*report]error
 	// repeating has the ids of the producers that have sent repeats which the inbox has yet to compare.
 	repeating map[*report]string
@@ -437,10 +439,12 @@ func (u *unreported) noteRepeats(of *report, producer string, uncompared bool) {
 	}
 }
 
-// take returns one of the failures, and forgets them all.
+// take returns one of the failures to a closer. It forgets them all once no other is waiting.
 func (u *unreported) take() error {
-	defer clear(u.failures)
-	defer clear(u.repeating)
+	if u.closers--; u.closers == 0 {
+		defer clear(u.failures)
+		defer clear(u.repeating)
+	}
 	for _, failure := range u.failures {
 		if others := len(u.failures) - 1; others > 0 {
 			return fmt.Errorf("%w (other leases and producers whose events have failed too: %d)", failure, others)

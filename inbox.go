@@ -510,6 +510,7 @@ func (r *inboxReader) take(ctx context.Context, e Event, handle func(Event) ([]I
 			return err
 		}
 	}
+	r.client.turns.Pass(ctx)
 	items, err := handle(e)
 	if err != nil {
 		return err

@@ -47,4 +47,6 @@ In one run of that trial each on a busy machine, Go went from 1,475 events and a
 
 ## What is left
 
+Later trials added [a turn for each event of a read](bugs/java-worker-loses-its-leases-while-it-loads-its-state.md), and [a rest in Python while a renewal is late](bugs/busy-python-consumer-loses-its-shares.md).
+
 A client can order only what passes through it. Handlers that something else wakes together, such as one reply from their source, each run once before they queue. One step of a handler between two calls must still be short beside the lease.

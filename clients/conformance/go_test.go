@@ -212,7 +212,7 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 	case "break_clock":
 		d.clock.untilBreak.Store(int64(c.Shift) + 1)
 	case "work":
-		err = client.Work(d.working, c.Pool, func(l *driftproof.Lease) error { return d.handle(ctx, l, c) })
+		err = client.Work(d.working, c.Pool, func(l *driftproof.Lease) error { return d.handle(ctx, client, l, c) })
 	case "work_blocks":
 		err = client.WorkBlocks(d.working, c.Pool, func(b *driftproof.Block) error { return d.handleBlock(ctx, b, c) })
 	case "read_inbox":
@@ -294,10 +294,18 @@ func compute(left time.Duration) {
 	}
 }
 
-func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) error {
+func (d *goDriver) handle(ctx context.Context, client *driftproof.Client, l *driftproof.Lease, c command) error {
 	if d.calls.Add(1) <= c.Fail {
 		time.Sleep(time.Duration(c.LingerMs) * time.Millisecond)
 		return errMeant
+	}
+	if c.Shard != "" {
+		for _, err := range client.Read(ctx, c.Shard, driftproof.ReadOptions{}) {
+			if err != nil {
+				return err
+			}
+			compute(time.Duration(c.EventMs) * time.Millisecond)
+		}
 	}
 	n, _ := strconv.Atoi(string(l.Cursor()))
 	for n < c.Items && l.Draining().Err() == nil {

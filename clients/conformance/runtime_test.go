@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -21,15 +22,39 @@ func (w *world) tool(name string) string {
 	return path
 }
 
-// One event for each shard takes the worker's only core longer than a lease.
-func busyHandlersCostNoLease(w *world) {
-	const shards, eventMs = 256, 15
+var confined atomic.Int32
+
+// onOneCore confines the drivers that start from now on.
+func (w *world) onOneCore() {
 	taskset := w.tool("taskset")
 	allowed, err := exec.Command(taskset, "-cp", fmt.Sprint(os.Getpid())).Output()
 	w.must(err)
 	cores := regexp.MustCompile(`\d+`).FindAllString(string(allowed), -1)[1:]
-	w.program = slices.Concat([]string{taskset, "-c", cores[os.Getpid()%len(cores)]}, w.program)
+	w.program = slices.Concat([]string{taskset, "-c", cores[(os.Getpid()+int(confined.Add(1)))%len(cores)]}, w.program)
+}
 
+// Each handler has a page of events to go through before its first append, as when it loads a state.
+func handlersThatReadCostNoLease(w *world) {
+	const shards, events, eventMs = 512, 200, 15
+	history := w.driver(longLease)
+	history.acquire("history")
+	history.append("history", "", slices.Repeat([]string{"scan"}, events)...).succeeds()
+	w.onOneCore()
+	w.pool(shards, 1)
+	w.driver(shortLease).start(command{Op: "work", Pool: "scans", Shard: "history", EventMs: eventMs})
+	w.await("the worker has its shards", func() bool { return w.describe(fmt.Sprint("scans/", shards-1)).Held })
+	for range 5 {
+		time.Sleep(shortLease)
+		if info := w.describe("scans/0"); !info.Held || info.Token > 1 {
+			w.Fatal("the worker has lost its shards")
+		}
+	}
+}
+
+// One event for each shard takes the worker's only core longer than a lease.
+func busyHandlersCostNoLease(w *world) {
+	const shards, eventMs = 256, 15
+	w.onOneCore()
 	d, pools := w.driver(shortLease), []string{"sending", "waiting"}
 	for _, pool := range pools {
 		w.must(w.client.Admin().PutPool(w.ctx, driftproof.Pool{Name: pool, Shards: shards / 2}))

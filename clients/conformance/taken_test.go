@@ -175,6 +175,33 @@ func aCloseReportsLostAppends(w *world) {
 	}
 }
 
+func eachCloseThatWaitsGetsTheOutcome(w *world) {
+	closeTwice := func(d *driver, then func()) []reply {
+		first := d.start(command{Op: "close"})
+		time.Sleep(timeToBegin / 5)
+		second := d.start(command{Op: "close"})
+		d.stepClock(0) // so it has read the command
+		time.Sleep(timeToBegin)
+		then()
+		return []reply{first.outcome(), second.outcome()}
+	}
+	d := w.producer(shortLease)
+	d.hold(everything)
+	d.do(command{Op: "produce", Items: 1})
+	for _, r := range closeTwice(d, func() {}) {
+		w.equal("a close that gives up fails", r.Error != "", true)
+	}
+
+	d = w.driver(longLease)
+	token := d.acquire("dock").Token
+	d.hold(everything)
+	w.must(w.client.Admin().Revoke(w.ctx, "dock", token))
+	d.do(command{Op: "send", Shard: "dock", Events: []string{"a"}})
+	for _, r := range closeTwice(d, func() { d.hold(nothing) }) {
+		w.equal("a close that finds a lost append", r.Error, "lost")
+	}
+}
+
 func aCloseReportsAStoppedProducer(w *world) {
 	key, secret, err := w.client.Admin().CreateKey(w.ctx, driftproof.Key{Name: "gate", Role: driftproof.RoleWrite})
 	w.must(err)

@@ -22,14 +22,28 @@ func init() {
 }
 
 func noUpgradeConfirmsARepeatThatIsNotCompared(w *world) {
-	earlier := releases.Earlier(w.T)
+	w.part("AtVersion6", func(w *world) { // a client may refuse the id there
+		_, gateway := w.foundWith(releases.At(w.T, releases.Commit060))
+		w.repeatEvents("old", gateway.Door, gateway.Door, "invalid")
+	})
+	server, gateway := w.foundWith(releases.Earlier(w.T))
+	w.part("AtAnEarlierDoor", func(w *world) { w.repeatEvents("before", gateway.Door, gateway.Door, "") })
+	server.Kill()
+	server.Program = ""
+	w.must(server.Start(w.ctx))
+	w.part("AtBothDoors", func(w *world) { w.repeatEvents("during", server.Door, gateway.Door, "") })
+	w.part("BeforeTheFinish", func(w *world) { w.repeatEvents("after", server.Door, server.Door, "") })
+}
+
+// foundWith gives the world a cluster of an earlier release, with an inbox.
+func (w *world) foundWith(earlier string) (server, gateway *local.Node) {
 	ctx, cancel := context.WithTimeout(w.Context(), 2*time.Minute) // the build may have used up the rule's time
-	defer cancel()
+	w.Cleanup(cancel)
 	w.ctx = ctx
 	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, Gateways: 1})
 	w.must(err)
 	w.Cleanup(func() { _ = cluster.Close() })
-	server, gateway := cluster.Servers[0], cluster.Gateways[0]
+	server, gateway = cluster.Servers[0], cluster.Gateways[0]
 	w.must(os.RemoveAll(server.Dir))
 	w.must(exec.Command(earlier, "found", "--cluster", cluster.ID, "--id", "1", "--dir", server.Dir, "--member", "1="+server.Peer+","+server.Door).Run())
 	server.Program, gateway.Program = earlier, earlier
@@ -38,17 +52,11 @@ func noUpgradeConfirmsARepeatThatIsNotCompared(w *world) {
 	w.must(err)
 	w.Cleanup(func() { _ = w.client.Close() })
 	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: "arrivals", Partitions: 1}))
-
-	w.part("AtAnEarlierDoor", func(w *world) { w.repeatEvents("before", gateway.Door, gateway.Door) })
-	server.Kill()
-	server.Program = ""
-	w.must(server.Start(w.ctx))
-	w.part("AtBothDoors", func(w *world) { w.repeatEvents("during", server.Door, gateway.Door) })
-	w.part("BeforeTheFinish", func(w *world) { w.repeatEvents("after", server.Door, server.Door) })
+	return server, gateway
 }
 
 // repeatEvents stores 22 events under an id, and then sends those and others under it again.
-func (w *world) repeatEvents(id, openAt, sendAt string) {
+func (w *world) repeatEvents(id, openAt, sendAt, allowedRefusal string) {
 	proxied, before := newNetwork(w.T, []string{openAt}), len(w.text("arrivals/0"))
 	d := w.driver(longLease, "DRIFTPROOF_ADDR="+proxied.addrs[0])
 	events := func(letters string) []string {
@@ -65,7 +73,10 @@ func (w *world) repeatEvents(id, openAt, sendAt string) {
 		defer moveTo(sendAt)
 		return d.start(command{Op: "producer", Pool: "arrivals", Shard: id, From: first}).outcome().Error
 	}
-	w.equal("the open", open(1), "")
+	if refusal := open(1); refusal != "" {
+		w.equal("the open", refusal, allowedRefusal)
+		return
+	}
 	d.publish(events("#ab")...).succeeds()
 	proxied.hold(replies)
 	retried := d.publish(events("cdef")...)

@@ -46,6 +46,7 @@ var rules = []struct {
 	{"ACloseGivesUpWithoutProgress", single, aCloseGivesUpWithoutProgress},
 	{"ACloseGivesUpOnAStoppedSet", single, aCloseGivesUpOnAStoppedSet},
 	{"ACloseReportsLostAppends", single, aCloseReportsLostAppends},
+	{"EachCloseThatWaitsGetsTheOutcome", single, eachCloseThatWaitsGetsTheOutcome},
 	{"ACloseReportsAStoppedProducer", driftprooftest.Options{Servers: 1, Secure: true}, aCloseReportsAStoppedProducer},
 	{"AllRepeatedEventsAreCompared", single, allRepeatedEventsAreCompared},
 	{"ADifferentEventAfterTheSameHeaderIsRefused", single, aDifferentEventAfterTheSameHeaderIsRefused},
@@ -63,6 +64,7 @@ var rules = []struct {
 	{"AClockStepSuspendsAndARenewalResumes", single, aClockStepSuspendsAndARenewalResumes},
 	{"AFloodKeepsItsLease", single, aFloodKeepsItsLease},
 	{"BusyHandlersCostNoLease", single, busyHandlersCostNoLease},
+	{"HandlersThatReadCostNoLease", single, handlersThatReadCostNoLease},
 	{"AClientThatBreaksGoesOnOrGivesUp", single, aClientThatBreaksGoesOnOrGivesUp},
 	{"AClientOutOfFilesGoesOnOrGivesUp", single, aClientOutOfFilesGoesOnOrGivesUp},
 	{"AFailingHandlerIsRunAgain", single, aFailingHandlerIsRunAgain},
@@ -148,9 +150,15 @@ var rules = []struct {
 var single = driftprooftest.Options{Servers: 1}
 
 // conform checks every rule against the driver that this command line starts.
-func conform(t *testing.T, program ...string) {
-	running := make(chan struct{}, 4)
+func conform(t *testing.T, program ...string) { conformTo(t, "", program...) }
+
+// conformTo checks only the rules whose names match a pattern.
+func conformTo(t *testing.T, pattern string, program ...string) {
+	running, chosen := make(chan struct{}, 4), regexp.MustCompile(pattern)
 	for _, rule := range rules {
+		if !chosen.MatchString(rule.name) {
+			continue
+		}
 		t.Run(rule.name, func(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}

@@ -41,6 +41,7 @@ func TestPythonPackage(t *testing.T) {
 	}
 	must(t, cluster.Client().Admin().PutInbox(ctx, driftproof.Inbox{Name: "arrivals", Partitions: 2}))
 	must(t, cluster.Client().Admin().PutInbox(ctx, driftproof.Inbox{Name: "timed-inbox", Partitions: 2}))
+	must(t, cluster.Client().Admin().PutInbox(ctx, driftproof.Inbox{Name: "unheard-inbox", Partitions: 1}))
 	must(t, cluster.Client().Admin().PutGroup(ctx, driftproof.Group{Name: "billing", Prefix: "parcels/", Shares: 8}))
 	cmd := exec.CommandContext(ctx, "python3", "-m", "unittest", "-v", "tests/test_client.py", "tests/test_source.py", "tests/test_inbox.py", "tests/test_forks.py", "tests/test_revoked.py", "tests/test_pages.py", "tests/test_stopping.py", "tests/test_broken.py",
 		"tests/test_leaving.py", "tests/test_names.py", "tests/test_slow_link.py", "tests/test_frames.py")

@@ -123,6 +123,9 @@ class Driver:
 
     async def handle(self, lease: driftproof.Lease, c: dict[str, Any]) -> None:
         await self.fail_at_first(c)
+        if c["shard"]:
+            async for _ in (await self.client()).read(c["shard"]):
+                compute(c["event_ms"] / 1000)
         items = c["items"]
         n = int(lease.cursor or b"0")
         while n < items and not lease.draining:
@@ -271,6 +274,8 @@ def look_up_in_file(_host: str, port: str, *_: object, **__: object) -> list[tup
 
 
 async def main() -> None:
+    if "--eager" in sys.argv:
+        asyncio.get_running_loop().set_task_factory(vars(asyncio)["eager_task_factory"])
     if "DRIVER_HOSTS" in os.environ:
         vars(socket)["getaddrinfo"] = look_up_in_file
     driver, running = Driver(), set[asyncio.Task[None]]()

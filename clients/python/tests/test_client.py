@@ -304,6 +304,54 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
             await asyncio.wait_for(lease.append(bytes(2 << 20)), 0)
         with self.assertRaisesRegex(driftproof.NotStoredError, "an event is at most"):
             await lease.flush()
+        with self.assertRaises(driftproof.NotStoredError):
+            await lease.append(b"later")
+
+    async def test_a_publish_that_is_cancelled_before_its_task_has_run_is_stored(self) -> None:
+        async with driftproof.Client() as client:
+            producer = await client.producer("unheard-inbox")
+            with self.assertRaises(TimeoutError):
+                await asyncio.wait_for(producer.publish(b"a"), 0)
+            asyncio.create_task(producer.publish(b"b")).cancel()
+            self.assertEqual(await producer.flush(), 3)
+            asyncio.create_task(producer.publish(b"c")).cancel()
+        self.assertEqual(await self.data("unheard-inbox/0"), [b"a", b"b", b"c"])
+
+    async def test_a_refusal_that_nobody_heard_stops_a_producer(self) -> None:
+        producer = await self.client.producer("arrivals")
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(producer.publish(bytes(2 << 20)), 0)
+        for call in producer.flush, lambda: producer.send(b"later"):
+            with self.assertRaisesRegex(driftproof.InvalidError, "an event is at most"):
+                await call()
+
+    async def test_a_close_reports_a_refusal_that_nobody_heard(self) -> None:
+        for of_lease in True, False:
+            client = await driftproof.Client().connect()
+            call = (await client.acquire("unheard")).append if of_lease else (await client.producer("arrivals")).publish
+            asyncio.create_task(call(bytes(2 << 20))).cancel()
+            with self.assertRaisesRegex(driftproof.DriftproofError, "an event is at most"):
+                await client.close()
+
+    async def test_a_release_or_a_close_that_is_cancelled_before_its_task_has_run_goes_on(self) -> None:
+        client = await driftproof.Client().connect()
+        released, closed = await client.acquire("released unheard"), await client.acquire("closed unheard")
+        for lease, call in (released, released.release), (closed, client.close):
+            with self.assertRaises(TimeoutError):
+                await asyncio.wait_for(call(), 0)
+            async with asyncio.timeout(30):
+                await (await self.client.acquire(lease.shard)).release()
+        await client.close()
+
+    async def test_long_steps_of_many_tasks_cost_no_lease(self) -> None:
+        async def work() -> None:
+            async for _ in client.read(lease.shard):
+                time.sleep(1)  # noqa: ASYNC251 as a page does that is sized to a third of the lease
+
+        async with driftproof.Client(lease=3) as client, await client.acquire("long steps") as lease:
+            await lease.append(b"a", b"b", b"c")
+            await asyncio.gather(*[work() for _ in range(4)])
+            await lease.append(b"still held")
 
     async def test_another_thread_may_ask_whether_a_lease_is_held(self) -> None:
         asking, overtaken = threading.Event(), threading.Event()

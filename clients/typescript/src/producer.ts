@@ -17,6 +17,8 @@ const MOST_JOINED = 1 << 20;
 const WINDOW_BYTES = 4 << 20;
 // One caller that awaits each send is held back long before this, but many may each await their own.
 const MOST_UNCONFIRMED_BYTES = 1 << 30;
+// Before this version of the cluster, a door may confirm repeats that it has not compared.
+const COMPARES_SINCE = 7;
 
 /** These let a producer go on where an earlier process stopped. With none, the inbox issues a new id. */
 export interface ProducerOptions extends Abortable {
@@ -48,10 +50,6 @@ export class Producer {
   readonly id: string;
   readonly #all: Producers;
   readonly #inbox: string;
-  /** It began among the stored numbers, so its mark may not stand for the earlier events. */
-  readonly #midway: boolean;
-  /** No call crosses this number: a door of 0.6.0 would store the new events without comparing the repeats. */
-  #repeatsEnd: number;
   /** The inbox has the numbers from `stored` up to this, and has yet to compare their events. */
   #sent: number;
   readonly #unsent: Batch[] = [];
@@ -71,9 +69,6 @@ export class Producer {
     this.#mark = found.mark;
     this.#inbox = inbox;
     this.#next = this.#sent = this.#stored = first;
-    this.#midway = first > 1 && first < found.next;
-    this.#repeatsEnd = this.#midway ? Number(found.next) : 0;
-    if (this.#midway && found.uncompared === undefined) throw this.#cannotCompare();
   }
 
   /** The number that the next event is given. These numbers are the producer's own, and not a partition's. */
@@ -163,11 +158,6 @@ export class Producer {
     const { settings } = this.#all;
     const since = this.#unsent[0]?.since ?? 0;
     const { events, subjects, size } = this.#join();
-    const repeats = this.#repeatsEnd - this.#sent;
-    if (repeats > 0 && repeats < events.length) {
-      this.#unsent.unshift({ copies: events.splice(repeats), subjects: subjects.splice(repeats), size, since });
-      this.#size += size;
-    }
     const most = this.#unsent.length > 0 ? Math.min(2 * this.#joined, MOST_JOINED) : this.#joined;
     const request = {
       inbox: this.#inbox,
@@ -180,9 +170,7 @@ export class Producer {
     };
     const began = performance.now();
     const reply = await this.#call((service, options) => service.publish(request, options), size);
-    const pending = reply.uncompared ?? (reply.repeated > 0 && (await this.#isUncompared(reply)));
-    // Another process may have come further.
-    if (Number(reply.next) === this.#repeatsEnd) this.#repeatsEnd = Number((await this.#find()).next);
+    const pending = reply.uncompared ?? false;
     this.#mark = reply.mark;
     this.#sent += events.length;
     if (!pending) this.#stored = this.#sent;
@@ -193,23 +181,6 @@ export class Producer {
     const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);
     this.#joined = Math.max(LEAST_JOINED, Math.min(most, fitting));
     this.#answered.notify();
-  }
-
-  /** A door of 0.6.0 does not say. It has compared repeats if they reach the latest event, by a whole mark. */
-  async #isUncompared(reply: PublishResponse): Promise<boolean> {
-    const latest = await this.#find();
-    if (this.#midway && latest.mark !== reply.mark) throw this.#cannotCompare();
-    return latest.next !== reply.next;
-  }
-
-  #find(): Promise<PublishResponse> {
-    const find = { inbox: this.#inbox, producer: this.id };
-    return this.#call((service, options) => service.publish(find, options), 0);
-  }
-
-  #cannotCompare(): DriftproofError {
-    const message = `a door of 0.6.0 cannot compare the repeats of the producer "${this.id}": start at 1, or resume`;
-    return new DriftproofError("conflict", message);
   }
 
   /** One large `send` shows no progress until it has arrived, so a close gives its first try more time. */
@@ -269,6 +240,8 @@ export class Producers {
   async open(inbox: string, { id, first, resume, signal }: ProducerOptions): Promise<Producer> {
     checkName(inbox);
     if (id !== undefined) checkName(id);
+    if (id !== undefined && this.doors.directory.version < COMPARES_SINCE)
+      throw invalid("a producer's id needs version 7 of the cluster: finish its upgrade, and connect again");
     if (Number(first !== undefined) + Number(Boolean(resume)) > Number(id !== undefined))
       throw invalid("a producer takes at most one of first and resume, and either needs an id");
     const from = checkInteger("first", first ?? 1, 1);

@@ -102,11 +102,13 @@ function compute(ms: number): void {
   for (const end = performance.now() + ms; performance.now() < end; );
 }
 
-async function handle(lease: Lease, { items, size, fail = 0, linger_ms, event_ms, wait }: Command): Promise<void> {
+async function handle(lease: Lease, c: Command): Promise<void> {
+  const { shard, items, size, fail = 0, linger_ms, event_ms, wait } = c;
   if (++calls <= fail) {
     await setTimeout(linger_ms);
     throw new Error("this handler is meant to fail");
   }
+  if (shard) for await (const _ of (await connect()).read(shard)) compute(event_ms);
   for (let n = Number(lease.cursor.toString()) + 1; n <= items && !lease.draining; n++) {
     compute(event_ms);
     await lease.send(`scan ${n}${" ".repeat(size)}`, { cursor: String(n) });

@@ -3,9 +3,9 @@
 import asyncio
 import os
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from datetime import datetime
-from typing import Self
+from typing import Any, Self
 
 from . import _reads
 from ._dealt import Block, Share
@@ -21,6 +21,7 @@ from ._reads import FeedPage, MarkedEvent, ShardInfo
 from ._session import SessionSettings, Takes, giving_up_if_stalled
 from ._settings import Access, boot_clock, check_name
 from ._subjects import check_subject
+from ._tasks import Unwithdrawn, start_task
 from ._waits import Wait
 from ._work import Handler, Worker
 from .v1 import driftproof_pb2 as pb
@@ -101,7 +102,7 @@ class Client:
         self._connected = True
         return self
 
-    async def close(self) -> None:
+    def close(self) -> Coroutine[Any, Any, None]:
         """Stop any work, flush and release every lease, flush every producer, and disconnect. `async with` does this.
 
         It waits for as long as events are being stored, and gives up with UnavailableError after a whole lease with no
@@ -110,12 +111,18 @@ class Client:
 
         Any number of tasks may call it, including handlers, and each waits for the end. Cancelling it does not stop it.
         """
-        for worker in self._workers.values():
-            worker.excuse_caller()
+        return Unwithdrawn(self._await_close(), self._begin_close)
+
+    def _begin_close(self) -> None:
         if not self._closing.is_set():
             self._closing.set()
             self._settings.unreported.closing = True
-            self._closed = asyncio.create_task(self._close())
+            self._closed = start_task(self._close())
+
+    async def _await_close(self) -> None:
+        for worker in self._workers.values():
+            worker.excuse_caller()
+        self._begin_close()
         if closed := self._closed:
             await asyncio.wait([closed])
             self._closed = None
@@ -193,7 +200,7 @@ class Client:
         check_name(pool)
         self._check_open()
         worker = Worker(self._doors, self._settings, pool, takes, handler)
-        running = asyncio.create_task(worker.run(self._closing, stop or self._closing))
+        running = start_task(worker.run(self._closing, stop or self._closing))
         self._workers[running] = worker
         running.add_done_callback(lambda task: self._workers.pop(task).handed_on.set())
         try:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from ._bulletin import Bulletin, ask_in_the_clear, ask_over_tls
 from ._directory import Directory
 from ._names import NEXT_IP_AFTER
-from ._tasks import Tasks, now
+from ._tasks import Tasks, now, start_task
 
 # A new client needs the answers of most addresses, or _MOST_ANSWERS, since some may be revoked nodes.
 _MOST_ANSWERS, _ASK_GAP, _ASK_LIMIT = 3, 0.5, 10.0
@@ -90,7 +90,7 @@ class Inquiry:
                     longest = _LONGEST_PAUSE_IF_REFUSED if rest_refuse else _LONGEST_PAUSE
                     asked_at, pause = now(), random.uniform(0, min((now() - began) / len(open_sources), longest))
                     source.asks, source.running = source.asks + 1, source.running + 1
-                    running.add(asyncio.create_task(self._ask(source)))
+                    running.add(start_task(self._ask(source)))
                 elif running:
                     _, running = await asyncio.wait(running, timeout=due - now(), return_when=asyncio.FIRST_COMPLETED)
                 else:

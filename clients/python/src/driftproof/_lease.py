@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
 from ._subjects import MAX_EVENT_BYTES, Data, check_events
-from ._tasks import Signal, Unwithdrawn
+from ._tasks import Signal, Unbegun, Unwithdrawn, start_task
 from ._unreported import Report
 from ._waits import teller
 from .v1 import driftproof_pb2 as pb
@@ -65,9 +65,7 @@ class Lease:
         self._appending: set[asyncio.Task[None]] = set()  # the appends among them, which outlive their callers
         self._adds: dict[asyncio.Future[None], Callable[[], object]] = {}  # what those and flushes add, by their turns
         self._refused_calls, self._append_refused = 0, False  # sends and appends; an append from before the release
-        self._unbegun: set[object] = set()  # the appends whose tasks have not run yet
-        self._cancelled_unbegun = 0  # how many were cancelled before then
-        self._unheard: AppendError | None = None  # the first refusal of one of those
+        self._unbegun = Unbegun()
         self._release_queued, self._report = False, Report()
         self._let_go = self._revoked = False  # the program has released it; the service has ended its token
 
@@ -193,19 +191,21 @@ class Lease:
         """Add a batch and flush. The batch is sent even if the caller is cancelled, or else `flush` raises."""
 
         async def append() -> T:
-            self._unbegun.discard(call)
             return result(await self._begin_append(*batch())())
 
         def begin_unheard() -> None:
-            self._unbegun.discard(call)
-            self._cancelled_unbegun += 1
+            reported = self._report.made
             try:
                 self._begin_append(*batch())
             except AppendError as refusal:
-                self._unheard = self._unheard or refusal
+                if not reported:
+                    self._report = Report()
+                    self._session._settings.unreported.note(self._report, refusal)
+                if not self._refusal:  # its caller takes it for sent, so no later append may be stored
+                    self._start_release()
+                raise
 
-        self._unbegun.add(call := object())
-        return Unwithdrawn(append(), begin_unheard)
+        return self._unbegun.call(append, begin_unheard)
 
     def _begin_append(
         self, events: tuple[Data, ...], shards: list[int] | None, cursor: bytes, size: int
@@ -241,7 +241,7 @@ class Lease:
         else:
             turn = self._line_up()
             self._adds[turn] = add
-            adding = asyncio.create_task(add_in_turn(turn))
+            adding = start_task(add_in_turn(turn))
             self._appending.add(adding)
             adding.add_done_callback(self._appending.discard)
         return outcome
@@ -296,14 +296,10 @@ class Lease:
         return (await self._flush()).seq
 
     async def _flush(self) -> _Mark:
-        unbegun, cancelled = bool(self._unbegun), self._cancelled_unbegun
-        mark = await self._flush_begun()
-        if unbegun:
-            await asyncio.sleep(0)  # a task that was cancelled just before begins its append only in the next turn
-            if self._cancelled_unbegun > cancelled:
-                mark = await self._flush_begun()
-        if self._unheard:
-            raise self._unheard
+        mark = await self._unbegun.cover(self._flush_begun)
+        if self._unbegun.refusal:
+            self._told()
+            raise self._unbegun.refusal
         return mark
 
     async def _flush_begun(self) -> _Mark:
@@ -352,11 +348,14 @@ class Lease:
     def _told(self) -> None:
         self._session._settings.unreported.told(self._report)
 
-    async def release(self) -> None:
+    def release(self) -> Coroutine[Any, Any, None]:
         """Stop holding, flush, and wait until the service has the shard back. Cancelling it does not stop that.
 
         It raises AppendError if an append failed, and otherwise LostError if the lease was lost first.
         """
+        return Unwithdrawn(self._release(), self._start_release)
+
+    async def _release(self) -> None:
         self._start_release()
         await self.flush()
         await self._done.wait()

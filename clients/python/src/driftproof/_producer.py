@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from time import monotonic
+from typing import Any
 
 from ._door import PostponedError
 from ._doors import Doors
@@ -13,7 +14,7 @@ from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, 
 from ._settings import check_name
 from ._slices import loops_slice
 from ._subjects import Data, check_events, put_events
-from ._tasks import Signal, Tasks, log, now, wait_up_to
+from ._tasks import Signal, Tasks, Unbegun, log, now, wait_up_to
 from ._unreported import Report, Unreported, uncompared
 from ._waits import Wait, teller
 from .v1 import driftproof_pb2 as pb
@@ -22,6 +23,7 @@ from .v1 import driftproof_pb2 as pb
 _EVENT_COST, _WINDOW_BYTES = 32, 4 << 20
 # Between these, a call is sized to take a quarter of a lease. So progress shows on a slow link, or at a key's limit.
 _LEAST_JOINED, _MOST_JOINED = 16 << 10, 1 << 20
+_COMPARES_SINCE = 7  # before this version of the cluster, a door may confirm repeats that it has not compared
 
 
 @dataclass(eq=False, slots=True)
@@ -51,11 +53,6 @@ class Producer:
     def __init__(self, producers: "Producers", inbox: str, found: pb.PublishResponse, first: int) -> None:
         self.id, self.next, self.stored = found.producer, first, first
         self._sent = first  # the inbox has the numbers from `stored` up to this, and has yet to compare their events
-        self._midway = 1 < first < found.next  # so its mark may not stand for the earlier events
-        # No call crosses this number: a door of 0.6.0 would store the new events without comparing the repeats.
-        self._repeats_end = found.next if self._midway else 0
-        if self._midway and not found.HasField("uncompared"):
-            raise self._cannot_compare()
         self._all, self._inbox, self._turn, self._report = producers, inbox, loops_slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int, float]] = deque()  # with their size, and when they came
@@ -63,7 +60,7 @@ class Producer:
         self._size, self._joined = 0, _LEAST_JOINED
         self._answered, self._mark = Signal(), found.mark
         self._failure: DriftproofError | None = None
-        self._uploading_until = 0.0
+        self._uploading_until, self._unbegun = 0.0, Unbegun()
 
     async def send(self, *events: Data) -> int:
         """Number the events, and return the first number. `flush` gives the outcome.
@@ -80,20 +77,37 @@ class Producer:
             while self._size >= _WINDOW_BYTES and not self._failure:
                 await self._answered.wait()
                 await self._turn.give_way_if_over()
-            self._report_failure()
+            self._report_stop(self._failure)
             return self._add(events, size)
         finally:
             self._line.remove(waiter)
             self._advance_line()
 
-    async def publish(self, *events: Data) -> int:
+    def publish(self, *events: Data) -> Coroutine[Any, Any, int]:
         """Send the events, and return the first number once they are durable. Concurrent calls travel together.
 
         Cancelling it does not withdraw the events: `flush` tells their outcome.
         """
+        return self._unbegun.call(lambda: self._publish(events), lambda: self._publish_unheard(events))
+
+    async def _publish(self, events: tuple[Data, ...]) -> int:
         number = await self._add_in_turn(events, self._check(events))
         await self._await_stored(number + len(events))
         return number
+
+    def _publish_unheard(self, events: tuple[Data, ...]) -> None:
+        """Take the events of a cancelled call. Its caller takes them for sent, so a refusal stops the producer."""
+        if self._failure or self._unbegun.refusal:
+            return
+        try:
+            size = self._check(events)
+        except DriftproofError as refusal:
+            self._all.unreported.note(self._report, refusal)
+            raise
+        if self._line:
+            self._line_up(events, size)
+        else:
+            self._add(events, size)
 
     async def flush(self) -> int:
         """Wait for every event so far, including those of calls that still wait for room, and return the next number.
@@ -101,25 +115,30 @@ class Producer:
         If it raises, the events from `stored` on may or may not be stored. The producer has then stopped, unless they
         are repeats that the inbox compares only once all have been sent.
         """
+        end = await self._unbegun.cover(self._flush_begun)
+        self._report_stop(self._unbegun.refusal)
+        return end
+
+    async def _flush_begun(self) -> int:
         end = await self._add_in_turn((), 0)
         await self._await_stored(end)
         return end
 
     async def _await_stored(self, end: int) -> None:
         while self.stored < end:
-            self._report_failure()
+            self._report_stop(self._failure)
             if self._sent == self.next:
                 raise uncompared(self.id)
             await self._answered.wait()
         await self._turn.give_way_if_over()
 
-    def _report_failure(self) -> None:
-        if self._failure:
+    def _report_stop(self, why: DriftproofError | None) -> None:
+        if why:
             self._all.unreported.told(self._report)
-            raise self._failure
+            raise why
 
     def _check(self, events: tuple[Data, ...]) -> int:
-        self._report_failure()
+        self._report_stop(self._failure or self._unbegun.refusal)
         if self._all.sealed:
             raise ClosedError("the client is closed")
         if not events:
@@ -184,23 +203,16 @@ class Producer:
             more, their_size, _ = self._unsent.popleft()
             events += more
             size += their_size
-        if 0 < (repeats := self._repeats_end - self._sent) < len(events):
-            self._unsent.appendleft((tuple(events[repeats:]), size, since))
-            self._size += size
-            del events[repeats:]
         most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
         request = pb.PublishRequest(
             inbox=self._inbox, producer=self.id, number=self._sent, mark=self._mark, replay=True
         )
         put_events(request, events)
         reply = await self._call(request, size)
-        pending = await self._is_uncompared(reply)
-        if reply.next == self._repeats_end:  # another process may have come further
-            self._repeats_end = (await self._find()).next
         self._sent, self._mark = reply.next, reply.mark
-        if not pending:
+        if not reply.uncompared:
             self.stored = self._sent
-        self._all.unreported.note_repeats(self._report, self.id, pending)
+        self._all.unreported.note_repeats(self._report, self.id, reply.uncompared)
         self._size -= size
         if self._on_stored:
             self._on_stored(len(events), since)
@@ -208,24 +220,6 @@ class Producer:
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
         self._answered.fire()
         self._note_busy()
-
-    async def _is_uncompared(self, reply: pb.PublishResponse) -> bool:
-        """A door of 0.6.0 does not say. It has compared repeats if they reach the latest event, by a whole mark."""
-        if reply.HasField("uncompared") or not reply.repeated:
-            return reply.uncompared
-        latest = await self._find()
-        if self._midway and latest.mark != reply.mark:
-            raise self._cannot_compare()
-        return latest.next != reply.next
-
-    async def _find(self) -> pb.PublishResponse:
-        find = pb.PublishRequest(inbox=self._inbox, producer=self.id)
-        return await self._all.doors.call("Publish", find, pb.PublishResponse)
-
-    def _cannot_compare(self) -> ConflictError:
-        return ConflictError(
-            f"a door of 0.6.0 cannot compare the repeats of the producer {self.id!r}: start at 1, or resume"
-        )
 
     async def _call(self, request: pb.PublishRequest, size: int) -> pb.PublishResponse:
         """One large `send` shows no progress until it has arrived, so a close gives its first try more time."""
@@ -264,6 +258,10 @@ class Producers:
         check_name(inbox)
         if producer is not None:
             check_name(producer)
+            if self.doors.version < _COMPARES_SINCE:
+                raise InvalidError(
+                    "a producer's id needs version 7 of the cluster: finish its upgrade, and connect again"
+                )
         if (first is not None) + resume > (producer is not None) or (first is not None and first < 1):
             raise InvalidError(
                 "a producer takes at most one of first, which counts from 1, and resume, and either needs an id"

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._names import Names, connect
-from ._tasks import now
+from ._tasks import now, start_task
 
 # A crowded door ends a handshake within 6 s, so one that is silent for _SILENT_AFTER is dead or paused.
 _SILENT_AFTER, _HANDSHAKE_LIMIT = 8.0, 20.0
@@ -68,7 +68,7 @@ class Revoked:
         looks = self._surveys.setdefault(addr, [])
         if all(look.done() for look in looks):
             width = min(2 * len(self._checked), _WIDEST_SURVEY)
-            looks[:] = (asyncio.create_task(self.holder_at(addr, _SILENT_AFTER)) for _ in range(width))
+            looks[:] = (start_task(self.holder_at(addr, _SILENT_AFTER)) for _ in range(width))
 
     def close(self) -> None:
         for looks in self._surveys.values():
@@ -105,7 +105,7 @@ class Look:
         if not self._seen or (self._seen.done() and now() >= self._serves_until):
             self._seen = asyncio.get_running_loop().create_future()
         if not (seen := self._seen).done():
-            own = asyncio.create_task(self._revoked.holder_at(self._addr))
+            own = start_task(self._revoked.holder_at(self._addr))
             try:
                 await asyncio.wait([own, seen], return_when=asyncio.FIRST_COMPLETED)
             finally:

@@ -9,6 +9,7 @@ import secrets
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass, field
+from time import monotonic
 from typing import Any, Literal
 
 from google.protobuf.message import Message
@@ -34,7 +35,7 @@ from ._pipeline import ConfirmedIsGoneError, Pipeline
 from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
 from ._slices import loops_slice
-from ._tasks import Tasks, log, now, wait_up_to
+from ._tasks import Tasks, log, now, start_task, wait_up_to
 from ._term import Term
 from ._unreported import Unreported
 from ._waits import Wait
@@ -211,7 +212,7 @@ class Session:
         for number in itertools.count(1):
             door, period = await self._doors.watch.door(), self._period()
             due, self._called = loop.time() + period, False
-            attempt, moved = self._start(self._renew(door, number)), asyncio.create_task(door.left.wait())
+            attempt, moved = self._start(self._renew(door, number)), start_task(door.left.wait())
             try:
                 await asyncio.wait([attempt, moved], timeout=period, return_when=asyncio.FIRST_COMPLETED)
             finally:
@@ -240,11 +241,13 @@ class Session:
 
         sent, timer = self.term.sending(), asyncio.get_running_loop().call_later(lease / 4 + watch.patience, complain)
         request.clock_ms = max(round((sent.at - self._began) * 1000), 0)
+        self.slice.renewals.append(since := monotonic())
         try:
             update = pb.SessionUpdate.FromString(await self._doors.ask(door, "Renew", request, outlast=lease))
         except NoAnswerError:
             return
         finally:
+            self.slice.renewals.remove(since)
             timer.cancel()
         self._heard, self._quickest = max(self._heard, number), min(self._quickest, now() - began)
         with contextlib.suppress(TimeoutError):  # a later renewal takes over
@@ -513,7 +516,7 @@ def giving_up_if_stalled(sessions: list[Session], lease: float) -> Iterator[None
             elif stalled_for >= _LONGEST_STALL:
                 give_up("the cluster has stopped storing the appends")
 
-    watcher = asyncio.create_task(watch())
+    watcher = start_task(watch())
     try:
         yield
     finally:

@@ -7,6 +7,8 @@ from weakref import WeakKeyDictionary
 
 _SLICE = 0.002
 _STRIDE = 0.0001  # while others wait, a caller goes on for only so long
+_LATE = 0.05  # after a step or a wait for a renewal that is longer, the client's own work catches up
+_IDLE_TURNS = 8  # in so many turns of the event loop, a renewal that is due has begun
 
 
 class Slice:
@@ -15,6 +17,7 @@ class Slice:
     def __init__(self) -> None:
         self.end = 0.0  # of the running caller's time, or 0 if no slice has begun in this turn of the event loop
         self.used_up = 0  # how often a caller has been told to give way
+        self.renewals: list[float] = []  # when those that are on their way began
         self._slice_end = 0.0
         self._waiting: deque[asyncio.Future[None]] = deque()
         self._too_late: list[asyncio.Future[None]] = []  # they were woken, found the slice over, and keep their places
@@ -59,6 +62,26 @@ class Slice:
             asyncio.get_running_loop().call_soon(self._turn)
 
     def _turn(self) -> None:
+        now = monotonic()
+        over = now - self._slice_end if self.end else 0.0
+        if over > _LATE or (over > 0 and self.renewals and now - self.renewals[0] > _LATE):
+            self._rest(_IDLE_TURNS, now + max(over / 2, _SLICE))
+        else:
+            self._wake()
+
+    def _rest(self, turns: int, until: float) -> None:
+        """Keep all callers waiting. A renewal needs several turns, each of which could cost a long step.
+
+        Its answer may also be behind many others, for each of which gRPC's thread needs the interpreter's lock.
+        """
+        if turns:
+            asyncio.get_running_loop().call_soon(self._rest, turns - 1, until)
+        elif self.renewals and monotonic() < until:
+            asyncio.get_running_loop().call_later(_SLICE, self._rest, 0, until)
+        else:
+            self._wake()
+
+    def _wake(self) -> None:
         """Wake twice as many as fitted into the last slice. They run before this does again."""
         self._waiting.extendleft(reversed(self._too_late))
         self._too_late.clear()

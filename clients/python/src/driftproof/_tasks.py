@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator
 from typing import Any, TypeVar
+
+from ._errors import DriftproofError
 
 log = logging.getLogger("driftproof")
 
@@ -15,6 +17,11 @@ def now() -> float:
     return asyncio.get_running_loop().time()
 
 
+def start_task(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Is `create_task`, but never runs the work inside its caller, as a loop with an eager task factory would."""
+    return asyncio.Task(work, loop=asyncio.get_running_loop())
+
+
 class Tasks:
     """Keeps background tasks alive, so that they can be awaited or cancelled together."""
 
@@ -22,7 +29,7 @@ class Tasks:
         self._running: set[asyncio.Task[Any]] = set()
 
     def start(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.create_task(work)
+        task = start_task(work)
         self._running.add(task)
         task.add_done_callback(self._running.discard)
         return task
@@ -64,6 +71,43 @@ class Unwithdrawn(Coroutine[Any, Any, T]):
         self._work.close()
 
 
+class Unbegun:
+    """The calls of one lease or producer whose events go on if they are cancelled, and whose tasks have not run yet."""
+
+    def __init__(self) -> None:
+        self.refusal: DriftproofError | None = None  # the first of a call that was cancelled before then
+        self._calls: set[object] = set()
+        self._cancelled = 0
+
+    def call(self, work: Callable[[], Awaitable[T]], instead: Callable[[], object]) -> Coroutine[Any, Any, T]:
+        """Return the call's coroutine. `instead` must take its events without waiting, or raise their refusal."""
+
+        async def run() -> T:
+            self._calls.discard(call)
+            return await work()
+
+        def cancelled() -> None:
+            self._calls.discard(call)
+            self._cancelled += 1
+            try:
+                instead()
+            except DriftproofError as refusal:
+                self.refusal = self.refusal or refusal
+
+        self._calls.add(call := object())
+        return Unwithdrawn(run(), cancelled)
+
+    async def cover(self, flush: Callable[[], Awaitable[T]]) -> T:
+        """Flush, and again if a call that was cancelled just before has only then given its events."""
+        unbegun, cancelled = bool(self._calls), self._cancelled
+        result = await flush()
+        if unbegun:
+            await asyncio.sleep(0)
+            if self._cancelled > cancelled:
+                result = await flush()
+        return result
+
+
 class Signal:
     """Wakes those who wait for something to change. They must then look at it again."""
 
@@ -86,7 +130,7 @@ async def wait_up_to(seconds: float, event: asyncio.Event | Signal) -> None:
 
 async def run_beside(work: Coroutine[Any, Any, None], helper: Coroutine[Any, Any, None]) -> None:
     """Run a helper for as long as the work lasts. If the helper fails, so does the work."""
-    main, side = asyncio.create_task(work), asyncio.create_task(helper)
+    main, side = start_task(work), start_task(helper)
     try:
         await asyncio.wait([main, side], return_when=asyncio.FIRST_COMPLETED)
         if side.done():
@@ -98,7 +142,7 @@ async def run_beside(work: Coroutine[Any, Any, None], helper: Coroutine[Any, Any
 
 
 async def wait_for_either(*events: asyncio.Event) -> None:
-    waits = [asyncio.create_task(event.wait()) for event in events]
+    waits = [start_task(event.wait()) for event in events]
     try:
         await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
     finally:

@@ -18,7 +18,7 @@ from ._directory import Directory
 from ._door import Door, Health
 from ._errors import ClosedError
 from ._ranking import Ranking
-from ._tasks import Signal, Tasks, log, now, wait_up_to
+from ._tasks import Signal, Tasks, log, now, start_task, wait_up_to
 
 _OVERDUE_AFTER, _PROBE_TIMEOUT = 0.15, 0.2
 _QUICKER, _RECHECK_AFTER = 4, 0.1  # the standby must answer so many times sooner, twice, this far apart
@@ -195,7 +195,7 @@ class Watch:
     async def _probe(self, door: Door) -> Health:
         """While the probe is unanswered, the door counts as silent whenever it answers nothing else either."""
         door.separate()  # or it might wait behind events
-        began, probe = now(), asyncio.create_task(door.probe())
+        began, probe = now(), start_task(door.probe())
         race = self._tasks.start(self._race(door))
         try:
             while True:

@@ -40,12 +40,18 @@ import java.util.function.Function;
  * hook.
  */
 public final class Client implements AutoCloseable {
+  /** Before this version of the cluster, a door may confirm repeats that it has not compared. */
+  private static final int COMPARES_SINCE = 7;
+
   private final Setup setup;
   private final Doors doors;
   private final Loop loop;
   private final Parts parts;
   private final ThreadFactory handlerThreads;
   private CompletableFuture<Void> closing;
+
+  /** A close has returned or thrown. Each one that began before that gets the same outcome. */
+  private volatile boolean outcomeTold;
 
   Client(Setup setup, ThreadFactory handlerThreads) {
     this.setup = setup;
@@ -180,6 +186,10 @@ public final class Client implements AutoCloseable {
   private Producer openProducer(String inbox, String id, long firstOrZero)
       throws InterruptedException {
     Checks.name(inbox, "inbox's name");
+    if (!id.isEmpty() && doors.version() < COMPARES_SINCE) {
+      throw Errors.invalid(
+          "a producer's id needs version 7 of the cluster: finish its upgrade, and connect again");
+    }
     var request = PublishRequest.newBuilder().setInbox(inbox).setProducer(id);
     PublishResponse found = doors.await(Rpc.PUBLISH, request.build());
     if (firstOrZero > found.getNext()) {
@@ -193,7 +203,7 @@ public final class Client implements AutoCloseable {
         .setProducer(found.getProducer())
         .setMark(found.getMark())
         .setNumber(firstOrZero == 0 ? found.getNext() : firstOrZero);
-    return new Producer(loop, found.getProducer(), parts.publisher(request.build(), found));
+    return new Producer(loop, found.getProducer(), parts.publisher(request.build()));
   }
 
   /** Reads all the events that a stream has kept. */
@@ -276,17 +286,16 @@ public final class Client implements AutoCloseable {
       loop.close();
       setup.identity().close();
       loop.callbacks().awaitAll(setup.lease());
+      outcomeTold = true;
     }
   }
 
   private CompletableFuture<Void> beginClose() {
     parts.stopWork();
-    if (closing != null) {
-      // Only the first caller hears of a failure.
-      return closing.exceptionally(failure -> null);
+    if (closing == null) {
+      closing =
+          loop.submit(Loop.DIRECT, (scope, done) -> parts.close(scope, () -> done.accept(null)));
     }
-    closing =
-        loop.submit(Loop.DIRECT, (scope, done) -> parts.close(scope, () -> done.accept(null)));
-    return closing;
+    return outcomeTold ? closing.exceptionally(failure -> null) : closing;
   }
 }

@@ -1,6 +1,7 @@
 package io.github.driftproof;
 
 import com.google.protobuf.ByteString;
+import io.github.driftproof.internal.core.Checks;
 import io.github.driftproof.internal.core.Errors;
 import java.util.HexFormat;
 
@@ -25,7 +26,7 @@ public final class Cursor {
 
   /** Returns a cursor with this text, as UTF-8. */
   public static Cursor of(String text) {
-    return new Cursor(ByteString.copyFromUtf8(text));
+    return of(Checks.text(text, "a cursor"));
   }
 
   /** Returns a cursor with this number, in decimal. */

@@ -1,7 +1,7 @@
 package io.github.driftproof;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.github.driftproof.internal.core.Checks;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -26,7 +26,7 @@ public record Message(String subject, byte[] data) {
 
   /** Returns an event with this text, as UTF-8, and no subject. */
   public static Message of(String text) {
-    return of(text.getBytes(UTF_8));
+    return of(Checks.text(text, "an event"));
   }
 
   /** Returns the same event with a subject. */

@@ -83,7 +83,10 @@ public final class Producer {
    */
   public CompletableFuture<Long> publishAsync(List<Message> events) throws InterruptedException {
     loop.callbacks().awaitRoom();
-    return publisher.send(events, first -> publisher.outcome(first, loop.callbacks()));
+    CompletableFuture<Long> outcome =
+        publisher.send(events, first -> publisher.outcome(first, loop.callbacks()));
+    Lanes.pass();
+    return outcome;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.github.driftproof;
 
+import io.github.driftproof.internal.loop.Lanes;
 import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.read.Pull;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.stream.StreamSupport;
  */
 public final class Results<T> implements Iterable<T>, AutoCloseable {
   private final Pull<T> pull;
+  private boolean begun;
 
   Results(Pull<T> pull) {
     this.pull = pull;
@@ -28,7 +30,7 @@ public final class Results<T> implements Iterable<T>, AutoCloseable {
   /** Waits for the next, and returns null at the end. */
   public T next() throws InterruptedException {
     try {
-      return pull.next(Long.MAX_VALUE);
+      return nextInTurn(Long.MAX_VALUE);
     } catch (TimeoutException impossible) {
       throw new AssertionError(impossible);
     }
@@ -39,7 +41,18 @@ public final class Results<T> implements Iterable<T>, AutoCloseable {
    * call it again.
    */
   public T next(Duration timeout) throws InterruptedException, TimeoutException {
-    return pull.next(Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0));
+    return nextInTurn(Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0));
+  }
+
+  private T nextInTurn(long nanos) throws InterruptedException, TimeoutException {
+    T next = pull.next(nanos);
+    if (begun) {
+      Lanes.pass();
+    } else {
+      begun = true;
+      Lanes.passAsBusy();
+    }
+    return next;
   }
 
   /**

@@ -133,7 +133,8 @@ public final class Driver {
       case "slow_feed" -> slowFeed(command, reply);
       case "clock" -> clockOffset.addAndGet(TimeUnit.MILLISECONDS.toNanos(command.stepMs));
       case "break_clock" -> untilBreak.set(command.shift + 1);
-      case "work" -> await(client().work(command.pool, dealt -> work.count(dealt, command)));
+      case "work" ->
+          await(client().work(command.pool, dealt -> work.count(client(), dealt, command)));
       case "work_blocks" ->
           await(client().workBlocks(command.pool, block -> work.count(block, command)));
       case "read_inbox" ->

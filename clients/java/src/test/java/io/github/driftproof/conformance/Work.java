@@ -52,8 +52,13 @@ final class Work {
     }
   }
 
-  void count(Lease lease, Command command) throws InterruptedException {
+  void count(Client client, Lease lease, Command command) throws InterruptedException {
     failAtFirst(command);
+    if (command.shard != null) {
+      client
+          .read(command.shard)
+          .forEach(e -> compute(TimeUnit.MILLISECONDS.toNanos(command.eventMs)));
+    }
     for (long n = lease.cursor().number() + 1; n <= command.items && !lease.isDraining(); n++) {
       compute(TimeUnit.MILLISECONDS.toNanos(command.eventMs));
       lease.send(Message.of("scan " + n + " ".repeat(command.size)), Cursor.of(n));

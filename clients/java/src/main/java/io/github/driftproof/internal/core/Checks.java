@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.core;
 
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Refuses arguments that the service would refuse, before they take a number. */
@@ -34,6 +35,16 @@ public final class Checks {
           "the %s must have 1 to %d bytes, and has %d", what, MAX_NAME_BYTES, coded.size());
     }
     return coded;
+  }
+
+  /** Returns a text as UTF-8, which would have a question mark for half of a surrogate pair. */
+  public static byte[] text(String text, String what) {
+    for (int at = 0; at < text.length(); at++) {
+      if (Character.isSurrogate(text.charAt(at)) && text.codePointAt(at++) <= Character.MAX_VALUE) {
+        throw Errors.invalid("%s holds half of a surrogate pair, which UTF-8 cannot store", what);
+      }
+    }
+    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   /** Returns a subject as UTF-8. An empty one means none. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -27,7 +28,10 @@ public final class Breaker {
   private volatile byte[] headroom;
 
   /** Only the watchdog uses this. */
-  private boolean windingDown;
+  private boolean handedOver;
+
+  /** Only tests replace this. */
+  volatile ThreadFactory threads = work -> Loop.daemons("driftproof-failed").newThread(work);
 
   /** Takes the thread that runs {@link #windDown} after a trip. */
   void watchedBy(Thread thread) {
@@ -84,37 +88,39 @@ public final class Breaker {
   }
 
   boolean isWoundDown() {
-    return told;
+    return handedOver && told;
   }
 
   /**
-   * Tries each of the steps once, and then ends the waits that they have left. That may run the
-   * program's code, so the watchdog, which other clients share, does it only if no thread can
-   * start.
+   * Tries each of the steps once, and then ends the waits that they have left. That takes a thread
+   * of its own, since it runs the program's code. While none can start, the watchdog does all but
+   * that, and tries again at each of its calls: other clients share it, so it must not block.
    */
   void windDown(Runnable... steps) {
-    if (windingDown) {
+    if (handedOver) {
       return;
     }
-    windingDown = true;
     // The steps tell the outcome of each append, unless they run out of memory too.
-    for (int tries = 0; tries < HEADROOM_TRIES && !hasHeadroom(); tries++) {
+    for (int tries = 0; !told && tries < HEADROOM_TRIES && !hasHeadroom(); tries++) {
       LockSupport.parkNanos(RETRY_NANOS);
     }
     headroom = null;
     try {
-      Loop.daemons("driftproof-failed").newThread(() -> tell(steps)).start();
+      threads.newThread(() -> tell(steps, true)).start();
+      handedOver = true;
     } catch (Error noThread) {
-      tell(steps);
+      tell(steps, false);
     }
   }
 
-  private void tell(Runnable[] steps) {
-    for (Runnable step : steps) {
-      run(step);
+  private void tell(Runnable[] steps, boolean mayRunCode) {
+    if (!told) {
+      for (Runnable step : steps) {
+        run(step);
+      }
     }
     told = true;
-    while (!endWaits()) {
+    while (!endWaits(mayRunCode)) {
       LockSupport.parkNanos(RETRY_NANOS);
     }
   }
@@ -128,13 +134,14 @@ public final class Breaker {
     }
   }
 
-  private boolean endWaits() {
+  private boolean endWaits(boolean mayRunCode) {
     try {
       for (Thread thread : parked) {
         LockSupport.unpark(thread);
       }
       // Those to which the program has attached code come last, since that may block.
       awaited.stream()
+          .filter(future -> mayRunCode || !(future instanceof ProgramFuture<?> f && f.hasCode()))
           .sorted(Comparator.comparing(ProgramFuture.class::isInstance))
           .forEach(future -> future.completeExceptionally(failure()));
       return true;

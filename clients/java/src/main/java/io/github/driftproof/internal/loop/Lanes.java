@@ -101,6 +101,17 @@ public final class Lanes {
     runner.lookedAt = System.nanoTime();
   }
 
+  /**
+   * Is like {@link #pass}, for a handler that has yet to show what its work costs. The first pages
+   * of many reads come together, and their handlers would all compute at once.
+   */
+  public static void passAsBusy() {
+    Runner runner = HANDLERS.get() > FEW ? OWN.get() : null;
+    if (runner != null && Meter.THREADS != null) {
+      queue(runner);
+    }
+  }
+
   private static void queue(Runner runner) {
     synchronized (WAITING) {
       RUNNING.remove(runner);

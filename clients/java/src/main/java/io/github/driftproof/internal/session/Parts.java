@@ -6,7 +6,6 @@ import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.v1.JoinPoolRequest;
 import io.github.driftproof.v1.PublishRequest;
-import io.github.driftproof.v1.PublishResponse;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,8 +43,8 @@ public final class Parts {
     return worker;
   }
 
-  public Publisher publisher(PublishRequest from, PublishResponse found) {
-    return new Publisher(setup, publishers, from, found);
+  public Publisher publisher(PublishRequest from) {
+    return new Publisher(setup, publishers, from);
   }
 
   /** Stops the work, for a thread that will wait for the end. */

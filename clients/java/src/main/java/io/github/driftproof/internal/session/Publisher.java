@@ -1,7 +1,6 @@
 package io.github.driftproof.internal.session;
 
 import io.github.driftproof.DriftproofException;
-import io.github.driftproof.ErrorCode;
 import io.github.driftproof.Message;
 import io.github.driftproof.internal.core.Checks;
 import io.github.driftproof.internal.core.Entry;
@@ -67,15 +66,6 @@ public final class Publisher {
   private final Deque<Batch> unsent = new ArrayDeque<>();
   private final Deque<Wait> waits = new ArrayDeque<>();
 
-  /** It began among the stored numbers, so its mark may not stand for the earlier events. */
-  private final boolean midway;
-
-  /**
-   * No call crosses this number: a door of 0.6.0 would store the new events without comparing the
-   * repeats.
-   */
-  private long repeatsEnd;
-
   /** The inbox has the numbers from {@code stored} up to this, and has yet to compare them. */
   private long sent;
 
@@ -87,19 +77,11 @@ public final class Publisher {
   private DriftproofException failure;
   private double uploadingUntil = Double.NEGATIVE_INFINITY;
 
-  /**
-   * Takes a request with the inbox, the producer, its first number and its mark, and what the inbox
-   * has said of the producer.
-   */
-  Publisher(Setup setup, Publishers all, PublishRequest from, PublishResponse found) {
+  /** Takes a request with the inbox, the producer, its first number and its mark. */
+  Publisher(Setup setup, Publishers all, PublishRequest from) {
     this.setup = setup;
     this.all = all;
     this.from = from;
-    midway = from.getNumber() > 1 && from.getNumber() < found.getNext();
-    repeatsEnd = midway ? found.getNext() : 0;
-    if (midway && !found.hasUncompared()) {
-      throw cannotCompare();
-    }
     doors = setup.doors();
     loop = setup.loop();
     lease = setup.lease();
@@ -228,12 +210,6 @@ public final class Publisher {
       entries.addAll(batch.entries);
       total += batch.size;
     }
-    if (repeatsEnd > sent && repeatsEnd - sent < entries.size()) {
-      List<Entry> rest = entries.subList((int) (repeatsEnd - sent), entries.size());
-      unsent.addFirst(new Batch(List.copyOf(rest), total, since));
-      size += total;
-      rest.clear();
-    }
     return new Batch(entries, total, since);
   }
 
@@ -245,9 +221,7 @@ public final class Publisher {
     Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
     loop.when(
         loop.<PublishResponse>submit(
-            Loop.DIRECT,
-            (scope, done) ->
-                call(scope, request.build(), call.size, reply -> complete(scope, reply, done))),
+            Loop.DIRECT, (scope, done) -> call(scope, request.build(), call.size, done)),
         (reply, refusal) -> {
           if (refusal == null) {
             double fitting = call.size * lease / 4 / (Loop.now() - began);
@@ -261,42 +235,6 @@ public final class Publisher {
           noteIfIdle();
           tell();
         });
-  }
-
-  /**
-   * Fills in {@code uncompared} for a door of 0.6.0. That has compared repeats if they reach the
-   * latest event, by a whole mark.
-   */
-  private void complete(Scope scope, PublishResponse reply, Consumer<PublishResponse> done) {
-    boolean unsaid = !reply.hasUncompared() && reply.getRepeated() > 0;
-    if (!unsaid && reply.getNext() != repeatsEnd) {
-      done.accept(reply);
-      return;
-    }
-    doors.call(
-        scope,
-        Rpc.PUBLISH,
-        from.toBuilder().clearNumber().clearMark().build(),
-        latest -> {
-          if (reply.getNext() == repeatsEnd) { // another process may have come further
-            repeatsEnd = latest.getNext();
-          }
-          if (!unsaid) {
-            done.accept(reply);
-          } else if (midway && !latest.getMark().equals(reply.getMark())) {
-            scope.fail(cannotCompare());
-          } else {
-            done.accept(
-                reply.toBuilder().setUncompared(latest.getNext() != reply.getNext()).build());
-          }
-        });
-  }
-
-  private DriftproofException cannotCompare() {
-    return Errors.of(
-        ErrorCode.CONFLICT,
-        "a door of 0.6.0 cannot compare the repeats of the producer \"%s\": start at 1, or resume",
-        from.getProducer());
   }
 
   /**

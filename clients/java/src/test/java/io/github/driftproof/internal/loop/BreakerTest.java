@@ -51,6 +51,27 @@ class BreakerTest {
   }
 
   @Test
+  void theProgramsCodeWaitsForAThreadAndNothingElseDoes() throws Exception {
+    var loop = new Loop();
+    var exhausted = new AtomicBoolean(true);
+    loop.breaker().threads =
+        work -> {
+          if (exhausted.get()) {
+            runOut();
+          }
+          return new Thread(work, "its own");
+        };
+    CompletableFuture<Void> plain = loop.forProgram(new CompletableFuture<>());
+    var name = new CompletableFuture<String>();
+    loop.forProgram(new CompletableFuture<>())
+        .whenComplete((result, failure) -> name.complete(Thread.currentThread().getName()));
+    loop.post(BreakerTest::runOut);
+    assertFails(() -> Waits.result(plain));
+    exhausted.set(false);
+    assertEquals("its own", name.get());
+  }
+
+  @Test
   void waitsEndEvenIfTheOrderlyEndFailsToo() {
     var loop = new Loop();
     loop.onBreak(failure -> runOut());
