@@ -111,7 +111,7 @@ func (r *rollout) fillArchive(program string) {
 	own, other := count("0*.run"), count("set1-*.run")
 	for range 17 {
 		r.work.advance(1)
-		succeeds(r.t, r.run(program, "backup", "--to", filepath.Join(r.archive, "..", "backups")))
+		succeeds(r.t, r.run(program, "backup", "--to", filepath.Join(r.archive, "..", "backups"), "--new-folder"))
 	}
 	eventually(r.t, func() error {
 		if count("0*.run") == own || count("set1-*.run") == other {

@@ -63,7 +63,7 @@ func TestAnEarlierReleasesBucketIsReadAndErasedFromThroughKills(t *testing.T) {
 		if kept = append(kept, events...); window == 0 {
 			appendTo("erased", secret)
 		}
-		backup := exec.Command(earlier, "backup", "--to", backups) // which ends a run
+		backup := exec.Command(earlier, "backup", "--to", backups, "--new-folder") // which ends a run
 		backup.Env = c.env()
 		succeeds(t, backup)
 	}
