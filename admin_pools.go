@@ -55,6 +55,8 @@ type PoolInfo struct {
 	CursorAge time.Duration
 	// Backlog, for a pool that reads an inbox, is that of all its blocks.
 	Backlog Backlog
+	// InboxPartitions is how many partitions that inbox has, or 0. A key that does not reach the inbox gets it too.
+	InboxPartitions int
 	// Inbox is set for an inbox.
 	Inbox *InboxInfo
 }
@@ -105,7 +107,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
 			State: poolStates[p.State], OnProbation: int(p.OnProbation), Failing: int(p.Failing), Lag: millis(p.LagMs),
-			SkipsTrimmed: p.SkipsTrimmed, CursorAge: millis(p.CursorAgeMs), Backlog: backlogOf(p.Backlog), Inbox: inboxInfoOf(p),
+			SkipsTrimmed: p.SkipsTrimmed, CursorAge: millis(p.CursorAgeMs), Backlog: backlogOf(p.Backlog), InboxPartitions: int(p.InboxPartitions), Inbox: inboxInfoOf(p),
 		})
 		if g, info := s.GetGroup(), &pools[len(pools)-1]; g != nil {
 			info.Group = &Group{Name: info.Name, Prefix: g.Prefix, Shares: info.Shards, FromNow: g.FromNow,
@@ -216,7 +218,8 @@ func (a Admin) Seek(ctx context.Context, name string, o SeekOptions) error {
 	if err := checkNames(name); err != nil {
 		return err
 	}
-	return a.do(ctx, &pb.Request{Body: &pb.Request_Seek{Seek: to[0]}})
+	_, err := a.forcible(ctx, &pb.Request{Body: &pb.Request_Seek{Seek: to[0]}}, &to[0].Force)
+	return err
 }
 
 // SkipEvent has a consumer group's pages leave out one event, and list it in FeedPage.Missed. The event stays in its stream.

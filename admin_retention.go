@@ -12,14 +12,15 @@ import (
 )
 
 // Forced returns an Admin whose Trim and PutRetention may delete what a consumer group, an inbox's pool or a worker's state still needs,
-// and may end a rule's wait for a group. From cluster version 8 on, they otherwise return ErrRefused.
+// and may end a rule's wait for a group. Its Seek may pass the end of an inbox's partition, or go back with a cursor "N+".
+// From cluster version 8 on, they otherwise return ErrRefused.
 func (a Admin) Forced() Admin {
 	a.forced = true
 	return a
 }
 
-// deletion sends a command with its field force. A cluster before version 8 refuses that field, and needs none.
-func (a Admin) deletion(ctx context.Context, r *pb.Request, force *bool) (*pb.Response, error) {
+// forcible sends a command with its field force. A cluster before version 8 refuses that field, and needs none.
+func (a Admin) forcible(ctx context.Context, r *pb.Request, force *bool) (*pb.Response, error) {
 	*force = a.forced
 	reply, err := a.command(ctx, r)
 	if *force = false; a.forced && errors.Is(err, ErrInvalid) {
@@ -41,7 +42,7 @@ func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark 
 		return ShardInfo{}, err
 	}
 	trim := &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}
-	reply, err := a.deletion(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: trim}}, &trim.Force)
+	reply, err := a.forcible(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: trim}}, &trim.Force)
 	return shardInfoOf(reply.GetShard()), err
 }
 
@@ -79,7 +80,7 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	if err != nil {
 		return err
 	}
-	if _, err := a.deletion(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}, &rule.Force); err != nil {
+	if _, err := a.forcible(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}, &rule.Force); err != nil {
 		return err
 	}
 	ask := func(query *pb.Request) (*pb.Response, error) { return a.client.call(ctx, query, 0) }

@@ -100,9 +100,8 @@ func (c poolGrowCmd) Run(a *app) error {
 		if c.Shards < info.Shards {
 			return fmt.Errorf("the pool %q has %d shards and cannot shrink by growing; --shards is the new total", c.Name, info.Shards)
 		}
-		if c.Shards > info.Shards && info.Backlog.Inbox != "" && !c.Force {
-			return fmt.Errorf("the pool %q reads the inbox %q, whose partitions cannot grow, so its workers would stop: "+
-				"make a new inbox and a new pool, or add --force if it is done with that inbox", c.Name, info.Backlog.Inbox)
+		if err := checkFitsInbox(info, c.Shards); err != nil && !c.Force {
+			return err
 		}
 		if info.Shards = c.Shards; info.Partitions > 0 {
 			if info.Partitions = c.Shards / info.Block; c.Shards%info.Block != 0 {
@@ -111,6 +110,15 @@ func (c poolGrowCmd) Run(a *app) error {
 		}
 		return putPool(ctx, a, client, info.Pool)
 	})
+}
+
+// checkFitsInbox fails if a pool of another size would stop the workers that read its inbox. A server of 0.7 says only which inbox that is.
+func checkFitsInbox(p driftproof.PoolInfo, shards int) error {
+	if p.InboxPartitions == 0 && p.Backlog.Inbox == "" || shards == p.Shards || shards == p.InboxPartitions*p.Block {
+		return nil
+	}
+	return fmt.Errorf("the pool %q reads an inbox, whose partitions cannot change, so its workers would stop: "+
+		"make a new inbox and a new pool, or add --force if it is done with that inbox", p.Name)
 }
 
 func putPool(ctx context.Context, a *app, client *driftproof.Client, p driftproof.Pool) error {
@@ -124,12 +132,20 @@ func putPool(ctx context.Context, a *app, client *driftproof.Client, p driftproo
 type poolShrinkCmd struct {
 	Name   string `arg:"" help:"The pool's name."`
 	Shards int    `required:"" placeholder:"N" help:"How many shards it keeps. None of the others may be held, so pause the pool first."`
+	Force  bool   `help:"Shrink a pool that reads an inbox, though its workers then stop."`
 }
 
 func (c poolShrinkCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		err := client.Admin().ShrinkPool(ctx, c.Name, c.Shards)
-		if err == nil {
+		admin := client.Admin()
+		info, err := admin.Pool(ctx, c.Name)
+		if err == nil && !c.Force {
+			err = checkFitsInbox(info, c.Shards)
+		}
+		if err != nil {
+			return err
+		}
+		if err = admin.ShrinkPool(ctx, c.Name, c.Shards); err == nil {
 			printShardsOf(a, c.Name, c.Shards)
 		}
 		return err

@@ -95,6 +95,7 @@ type poolSeekCmd struct {
 	Start        bool   `xor:"to" required:"" help:"Clear the cursor, so that the worker begins at the start of its source."`
 	Cursor       string `xor:"to" required:"" placeholder:"TEXT" help:"The new cursor, in the form that the worker uses."`
 	CursorBase64 string `xor:"to" required:"" name:"cursor-base64" placeholder:"BASE64" help:"The same, for a cursor that is not text."`
+	Force        bool   `help:"Move a block past the end of its inbox's partition, or back with a cursor N+."`
 }
 
 func (poolSeekCmd) Help() string {
@@ -122,6 +123,9 @@ func (c poolSeekCmd) Run(a *app) error {
 		old, err := client.Describe(ctx, c.Name)
 		if err != nil {
 			return err
+		}
+		if c.Force {
+			admin = admin.Forced()
 		}
 		if err = admin.Seek(ctx, c.Name, driftproof.SeekOptions{Start: c.Start, Cursor: cursor}); err == nil {
 			a.out.printf("Moved the cursor of %s from %s to %s.\n", c.Name, strconv.Quote(string(old.Cursor)), strconv.Quote(string(cursor)))

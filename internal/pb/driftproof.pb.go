@@ -3415,7 +3415,10 @@ type SeekRequest struct {
 	//	*SeekRequest_SinceUnixMs
 	//	*SeekRequest_Now
 	//	*SeekRequest_Cursor
-	To            isSeekRequest_To `protobuf_oneof:"to"`
+	To isSeekRequest_To `protobuf_oneof:"to"`
+	// Without this, a block's cursor in an inbox is REFUSED if it is past the partition's end, or has the form "N+" and the block
+	// has passed N. Both hold from cluster version 8.
+	Force         bool `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3498,6 +3501,13 @@ func (x *SeekRequest) GetCursor() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *SeekRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type isSeekRequest_To interface {
@@ -3768,9 +3778,11 @@ type PoolInfo struct {
 	Producers      uint32 `protobuf:"varint,42,opt,name=producers,proto3" json:"producers,omitempty"`
 	NamedProducers uint32 `protobuf:"varint,43,opt,name=named_producers,json=namedProducers,proto3" json:"named_producers,omitempty"`
 	// For a pool that reads an inbox.
-	Backlog       *Backlog `protobuf:"bytes,44,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backlog *Backlog `protobuf:"bytes,44,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// How many partitions that inbox has. Unlike the backlog, a key that does not reach the inbox gets it too.
+	InboxPartitions uint32 `protobuf:"varint,45,opt,name=inbox_partitions,json=inboxPartitions,proto3" json:"inbox_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PoolInfo) Reset() {
@@ -3927,6 +3939,13 @@ func (x *PoolInfo) GetBacklog() *Backlog {
 		return x.Backlog
 	}
 	return nil
+}
+
+func (x *PoolInfo) GetInboxPartitions() uint32 {
+	if x != nil {
+		return x.InboxPartitions
+	}
+	return 0
 }
 
 type ListPoolsResponse struct {
@@ -7226,13 +7245,14 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\"@\n" +
 	"\x12ResizeGroupRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06shares\x18\x02 \x01(\rR\x06shares\"\xbd\x01\n" +
+	"\x06shares\x18\x02 \x01(\rR\x06shares\"\xd3\x01\n" +
 	"\vSeekRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x13.driftproof.v1.DoneH\x00R\x05start\x12$\n" +
 	"\rsince_unix_ms\x18\x03 \x01(\x03H\x00R\vsinceUnixMs\x12'\n" +
 	"\x03now\x18\x04 \x01(\v2\x13.driftproof.v1.DoneH\x00R\x03now\x12\x18\n" +
-	"\x06cursor\x18\x05 \x01(\fH\x00R\x06cursorB\x04\n" +
+	"\x06cursor\x18\x05 \x01(\fH\x00R\x06cursor\x12\x14\n" +
+	"\x05force\x18\x06 \x01(\bR\x05forceB\x04\n" +
 	"\x02to\"\xa2\x02\n" +
 	"\vSkipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x128\n" +
@@ -7253,7 +7273,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"PoolWorker\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\"\x8f\x05\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\"\xba\x05\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -7273,7 +7293,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rskips_trimmed\x18\x1f \x01(\bR\fskipsTrimmed\x12\x1c\n" +
 	"\tproducers\x18* \x01(\rR\tproducers\x12'\n" +
 	"\x0fnamed_producers\x18+ \x01(\rR\x0enamedProducers\x120\n" +
-	"\abacklog\x18, \x01(\v2\x16.driftproof.v1.BacklogR\abacklog\"B\n" +
+	"\abacklog\x18, \x01(\v2\x16.driftproof.v1.BacklogR\abacklog\x12)\n" +
+	"\x10inbox_partitions\x18- \x01(\rR\x0finboxPartitions\"B\n" +
 	"\x11ListPoolsResponse\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"\x90\x01\n" +
 	"\x05Event\x12\x10\n" +

@@ -21,6 +21,8 @@ const (
 	NoteInboxesEvery = time.Second
 	// Notes are thinned as they grow old, so that an age is too low by about one part in so many.
 	ageParts = 8
+	// A server that has not looked for longer than this, as in a pause, cannot date what has come meanwhile.
+	longestGap = 3 * NoteInboxesEvery
 )
 
 // growth has where an inbox's partitions ended at some service times, oldest first. A list is never changed.
@@ -57,18 +59,19 @@ func (g growth) beginsAfter(partition int, seq wire.Seq) bool {
 	return len(g) == 0 || partition < len(g[0].partitions) && g[0].partitions[partition].Next > seq
 }
 
-// inboxNotes has the growth of each inbox since the server started, or since a recovery, which may have taken numbers back.
+// inboxNotes has the growth of each inbox since the server started, since it last fell behind, or since a recovery, which may have taken numbers back.
 type inboxNotes struct {
 	mu    sync.Mutex
 	floor wire.Token
+	at    time.Duration // of the last look
 	of    map[string]growth
 	dates map[blockOf]eventDate
 }
 
-func (n *inboxNotes) get(name string, floor wire.Token) growth {
+func (n *inboxNotes) get(name string, floor wire.Token, now time.Duration) growth {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if floor != n.floor {
+	if floor != n.floor || now-n.at > longestGap {
 		return nil
 	}
 	return n.of[name]
@@ -78,23 +81,24 @@ func (n *inboxNotes) get(name string, floor wire.Token) growth {
 func (r *Readers) NoteInboxes() {
 	var names []string
 	var floor wire.Token
+	var began time.Duration
 	r.server.Peek(func(m *state.Machine) {
 		if m != nil { // a new server has none until it gets a snapshot
-			names, floor = m.Inboxes(), m.RecoveryFloor()
+			names, floor, began = m.Inboxes(), m.RecoveryFloor(), m.ServiceTime()
 		}
 	})
 	all := map[string]growth{}
 	for _, name := range names {
 		var note partitionEnds
 		r.server.Peek(func(m *state.Machine) { note = partitionEnds{m.ServiceTime(), m.Partitions(name)} })
-		all[name] = r.inboxes.get(name, floor).with(note)
+		all[name] = r.inboxes.get(name, floor, note.at).with(note)
 	}
 	r.inboxes.mu.Lock()
 	defer r.inboxes.mu.Unlock()
 	if r.inboxes.floor != floor {
 		r.inboxes.dates = nil
 	}
-	r.inboxes.floor, r.inboxes.of = floor, all
+	r.inboxes.floor, r.inboxes.of, r.inboxes.at = floor, all, began
 }
 
 // Reach says whether the caller may know of a pool or an inbox.
@@ -124,7 +128,7 @@ func (r *Readers) backlogs(view Viewer, pool string, reach Reach) (all []*pb.Bac
 		}
 		return nil
 	})
-	growth, suffix := r.inboxes.get(name, floor), inbox.SuffixOf(name)
+	growth, suffix := r.inboxes.get(name, floor, now), inbox.SuffixOf(name)
 	for i, p := range partitions {
 		c := blockCursor(cursors, i, p, suffix)
 		wanted := min(wire.Seq(c.Handled)+1, p.Next)

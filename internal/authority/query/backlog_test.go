@@ -27,3 +27,13 @@ func TestAFewNotesGiveEveryEventsAge(t *testing.T) {
 		t.Errorf("an event that has yet to come has the age %v", got)
 	}
 }
+
+func TestNotesFromBeforeAPauseDateNoEvent(t *testing.T) {
+	n := inboxNotes{at: time.Minute, of: map[string]growth{"in": {{time.Second, []state.Partition{{First: 1, Next: 1}}}}}}
+	if n.get("in", 0, time.Minute+NoteInboxesEvery).beginsAfter(0, 1) {
+		t.Error("an event that has come since the last look must be read for its age")
+	}
+	if !n.get("in", 0, 90*time.Second).beginsAfter(0, 1) {
+		t.Error("an event that may have come half a minute ago is dated by the notes")
+	}
+}

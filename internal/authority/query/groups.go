@@ -109,7 +109,13 @@ func (r *Readers) AddLag(ctx context.Context, view Viewer, pools []*pb.PoolInfo,
 			return err
 		} else if info.GetSpec().GetGroup() == nil {
 			backlogs, err := r.Backlogs(view, info.GetSpec().GetName(), reach)
-			if info.Backlog = totalOf(backlogs); err != nil {
+			if info.Backlog, info.InboxPartitions = totalOf(backlogs), uint32(len(backlogs)); err == nil && len(backlogs) == 0 {
+				_, err = view(func(m *state.Machine) error {
+					info.InboxPartitions = uint32(len(m.Partitions(m.InboxReadBy(info.GetSpec().GetName()))))
+					return nil
+				})
+			}
+			if err != nil {
 				return err
 			}
 			continue

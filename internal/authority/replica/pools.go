@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 
@@ -29,7 +30,9 @@ func (r *Replica) poolsInUse(ctx context.Context, wanted query.Reach) (pools []*
 func everyName(*state.Machine, string) bool { return true }
 
 func (r *Replica) reportPools(m metrics.Sink) {
-	for _, p := range r.poolsInUse(r.ctx, everyName) {
+	pools := r.poolsInUse(r.ctx, everyName)
+	most := partsEach(pools)
+	for _, p := range pools {
 		spec := p.GetSpec()
 		if in := spec.GetInbox(); in != nil {
 			m.Gauge("inbox_producers", "The producers that an inbox remembers.", float64(p.GetProducers()), "inbox", spec.GetName())
@@ -48,12 +51,30 @@ func (r *Replica) reportPools(m metrics.Sink) {
 		if spec.GetGroup() != nil {
 			gauge("consumer_lag_seconds", "The age of the oldest position that a consumer group's shares have saved.", (time.Duration(p.GetLagMs()) * time.Millisecond).Seconds())
 		}
-		r.reportProgress(m, spec.GetName())
+		r.reportProgress(m, spec.GetName(), most)
 	}
 }
 
-// reportProgress reports on each of a pool's shares or blocks, if it has any.
-func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
+// A scrape has series for at most maxParts blocks and shares, and for maxPartsOfOne of one pool or group. There may be millions.
+const maxParts, maxPartsOfOne = 16_384, 4096
+
+// partsEach returns for how many of its blocks or shares each pool gets series. Small pools leave their room to large ones.
+func partsEach(pools []*pb.PoolInfo) int {
+	return sort.Search(maxPartsOfOne-1, func(below int) bool {
+		all := 0
+		for _, p := range pools {
+			parts := p.GetSpec().GetPartitions()
+			if p.GetSpec().GetGroup() != nil {
+				parts = p.GetSpec().GetShards()
+			}
+			all += min(int(parts), below+2)
+		}
+		return all > maxParts
+	}) + 1
+}
+
+// reportProgress reports on those of a pool's shares or blocks that are furthest behind, if it has any.
+func (r *Replica) reportProgress(sink metrics.Sink, pool string, most int) {
 	var ages []time.Duration
 	lags, _ := r.readers.ShareLags(r.viewReplayed, pool) // without a state there are none
 	_, _ = r.viewReplayed(func(m *state.Machine) error {
@@ -61,29 +82,32 @@ func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
 		return nil
 	})
 	backlogs, _ := r.readers.Backlogs(r.viewReplayed, pool, everyName)
-	for block, b := range backlogs {
+	for _, block := range highest(backlogs, most, compareBacklogs) {
+		b := backlogs[block]
 		labels := []string{"pool", pool, "inbox", b.GetInbox(), "block", strconv.Itoa(block)}
 		sink.Gauge("block_backlog_events", "The events of its partition that a block has yet to handle.", float64(b.GetEvents()), labels...)
 		sink.Gauge("block_backlog_seconds", "The age of the oldest of them.", float64(b.GetAgeMs())/1000, labels...)
 		sink.Gauge("block_trimmed_events", "Events that were trimmed before a block had handled them.", float64(b.GetTrimmed()), labels...)
 	}
-	for share, lag := range lags {
-		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", float64(lag)/1000, "pool", pool, "share", strconv.Itoa(share))
+	for _, share := range highest(lags, most, cmp.Compare) {
+		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", float64(lags[share])/1000, "pool", pool, "share", strconv.Itoa(share))
 	}
-	for _, block := range oldestBlocks(ages) {
+	for _, block := range highest(ages, most, cmp.Compare) {
 		sink.Gauge("block_cursor_age_seconds", "The time since a block's cursor was last stored.", ages[block].Seconds(), "pool", pool, "block", strconv.Itoa(block))
 	}
 }
 
-// maxBlockSeries bounds what one pool adds to a scrape, since it may have millions of blocks.
-const maxBlockSeries = 4096
+// compareBacklogs puts one that a trim has stopped above any other, since an alert waits for it.
+func compareBacklogs(a, b *pb.Backlog) int {
+	return cmp.Or(cmp.Compare(a.GetTrimmed(), b.GetTrimmed()), cmp.Compare(a.GetAgeMs(), b.GetAgeMs()), cmp.Compare(a.GetEvents(), b.GetEvents()))
+}
 
-// oldestBlocks returns those that get a series.
-func oldestBlocks(ages []time.Duration) []int {
-	blocks := make([]int, len(ages))
-	for i := range blocks {
-		blocks[i] = i
+// highest returns the indexes of the highest values, and at most so many.
+func highest[T any](values []T, most int, compare func(a, b T) int) []int {
+	indexes := make([]int, len(values))
+	for i := range indexes {
+		indexes[i] = i
 	}
-	slices.SortFunc(blocks, func(a, b int) int { return cmp.Or(cmp.Compare(ages[b], ages[a]), a-b) })
-	return blocks[:min(len(blocks), maxBlockSeries)]
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(compare(values[b], values[a]), a-b) })
+	return indexes[:min(len(indexes), most)]
 }

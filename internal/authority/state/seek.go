@@ -59,6 +59,9 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	if err == nil {
 		err = m.checkSnapshotCursor(key, ids[0], cursor)
 	}
+	if err == nil && apply && m.has(judgedSeeks) && !r.GetForce() {
+		err = m.judgeInboxSeek(key, ids[0], cursor)
+	}
 	if err != nil || !apply {
 		return err
 	}

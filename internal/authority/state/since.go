@@ -64,6 +64,7 @@ const (
 	keptWaits        applyRule = version.V8 // only a forced command ends a rule's wait for a group
 
 	// Of inboxes.
+	judgedSeeks     applyRule = version.V8 // a seek is refused if it passes the end of a partition, or repeats advice that is out of date
 	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
 	lastPublishes   applyRule = version.V7 // an inbox remembers where each producer's last publish began
 	soughtInboxes   applyRule = version.V7 // a pool remembers which inbox it reads when a seek replaces the cursors that said so

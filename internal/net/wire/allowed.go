@@ -74,6 +74,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.DescribeRequest.unread_before": 7,
 	"driftproof.v1.ListRetentionRequest.trial":    7,
 	"driftproof.v1.RetentionRule.force":           8,
+	"driftproof.v1.SeekRequest.force":             8,
 	"driftproof.v1.TrimRequest.force":             8,
 	"driftproof.internal.Request.objection":       8,
 

@@ -71,5 +71,12 @@ func TestABlockThatIsBehindItsInboxShowsAndIsSpared(t *testing.T) {
 	if pool, err := admin.Pool(deadline(t), "scans"); err != nil || pool.Backlog.Trimmed != 0 {
 		t.Errorf("after a seek past the trimmed events, the backlog is %+v: %v", pool.Backlog, err)
 	}
-	succeeds(t, c.command("pool", "grow", "scans", "--shards", "4", "--force"))
+	fails(t, c.command("pool", "seek", "scans/block/0", "--cursor", "300"), "past the end", "--force")
+	succeeds(t, c.command("pool", "seek", "scans/block/0", "--cursor", "300", "--force"))
+
+	own := append(c.env(), "DRIFTPROOF_KEY="+c.newKey(driftproof.RoleAdmin, "scans/"))
+	fails(t, command(own, "pool", "grow", "scans", "--shards", "4"), "reads an inbox", "--force")
+	succeeds(t, c.command("pool", "grow", "scans", "--shards", "6", "--force"))
+	fails(t, command(own, "pool", "shrink", "scans", "--shards", "4"), "reads an inbox", "--force")
+	succeeds(t, command(own, "pool", "shrink", "scans", "--shards", "2"))
 }

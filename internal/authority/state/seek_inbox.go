@@ -1,0 +1,47 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// judgeInboxSeek says why a block should not get a cursor. Its next holder could not tell: by then the partition may have grown past a
+// mistyped number, and nothing says where the block had been.
+func (m *Machine) judgeInboxSeek(key uint64, id wire.ShardID, cursor []byte) error {
+	p, block := m.blockAt(id)
+	to, ok := inbox.ParseCursor(cursor)
+	if p == nil || !ok || to.Suffix == inbox.PastEnd {
+		return nil
+	}
+	if at, _ := inbox.ParseCursor(m.Cursor(id)); to.Suffix == inbox.SkipsTrimmed && at.Names() && at.Handled > to.Handled {
+		return refused("%s has gone on to event %d, so this seek would store the items of later events than %d again. "+
+			"If the block still fails, take the seek from its latest error, and to go back all the same, add --force", m.name(id), at.Handled, to.Handled)
+	}
+	inboxes := m.inboxesMeantBy(key, p, to)
+	has := func(in *pool) bool { return block >= in.size || wire.Seq(to.Handled) <= m.shard(in.id(block)).last }
+	if len(inboxes) == 0 || slices.ContainsFunc(inboxes, has) {
+		return nil
+	}
+	return refused("%d is past the end of the inbox's partition for %s, so the events up to there would be skipped as they come. "+
+		"Check the number, or add --force if it is a position in another source", to.Handled, m.name(id))
+}
+
+// inboxesMeantBy returns the inboxes in which a pool's cursor may be a number. A pool that has yet to have a worker may read any that fits it.
+func (m *Machine) inboxesMeantBy(key uint64, p *pool, c inbox.Cursor) (inboxes []*pool) {
+	read := slices.Collect(m.InboxesReadBy(p.name))
+	for _, in := range m.pools {
+		if in.inbox == nil {
+			continue
+		}
+		isRead, reached := slices.Contains(read, in.name), m.Authorize(key, pb.Role_ROLE_READ, in.name+"/") == nil
+		switch {
+		case c.Names() && in.inbox.sum != c.Sum():
+		case isRead, reached && c.Names(), reached && len(read) == 0 && p.inner.grants == 0 && in.size == p.inner.size:
+			inboxes = append(inboxes, in)
+		}
+	}
+	return inboxes
+}
