@@ -50,7 +50,7 @@ func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
 		n.failingSince.Clear()
 	}
 	s.close()
-	n.reopen(s.id, err)
+	n.reopen(s.id, order.GetState().GetEpochs(), err)
 	return err
 }
 
@@ -117,7 +117,8 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 }
 
 // reopen is like a restart for one set, and voids the node's receipts as that does. If it fails, the next update tries again.
-func (n *Node) reopen(id wire.SetID, failure error) {
+// A folder that names the new epoch has been cut, even if the sync of that name has failed, and no leader would order it again.
+func (n *Node) reopen(id wire.SetID, epochs epoch.Chain, failure error) {
 	s, err := n.openSet(id)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -125,7 +126,7 @@ func (n *Node) reopen(id wire.SetID, failure error) {
 		delete(n.sets, id)
 		n.problem = fmt.Sprintf("cannot open the folder of set %d: %v", id, err)
 		return
-	} else if n.sets[id] = s; failure != nil {
+	} else if n.sets[id] = s; failure != nil && recovery.Due(s.follower.epochs, epochs) {
 		s.follower.stopped.Store(&errBehind)
 		_ = s.problems.report(following, fmt.Errorf("%w: %v", errBehind, failure)) //nolint:errorlint // whatever its code, it is a problem here
 	}
