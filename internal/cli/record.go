@@ -3,13 +3,10 @@ package cli
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/user"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -50,21 +47,13 @@ func (f recordFlag) recordFolder(cluster string, node folderFlags) (string, erro
 	return server.RecordFolder(root, cluster, node.ID, node.Dir)
 }
 
-// openRecord makes the folder. If the operator wants none, the record ends with the process, so a start with no witness misses it.
-func (c serverCmd) openRecord() (disk.FS, error) {
+// findRecord returns a folder, or else what stands for one. If the operator wants none, the record ends with the process, so a
+// start with no witness misses it.
+func (c serverCmd) findRecord() (dir string, inMemory disk.FS, err error) {
 	if c.NoRecord {
-		return disk.NewMem(rand.New(rand.NewPCG(0, 0))), nil
+		return "", disk.NewMem(rand.New(rand.NewPCG(0, 0))), nil
+	} else if dir, err = c.recordFolder(c.Cluster, c.folderFlags); err != nil {
+		return "", nil, server.NoRecord(err)
 	}
-	dir, err := c.recordFolder(c.Cluster, c.folderFlags)
-	if err == nil {
-		err = disk.Dir(dir).MkdirAll(".")
-	}
-	if err == nil && unix.Access(dir, unix.W_OK) != nil {
-		err = fmt.Errorf("%s is not writable", dir)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot keep the server's record, which guards against an old disk: %w. "+
-			"Give --record-dir a lasting folder on another disk than --dir, or give --no-record and vouch for the servers whenever most of them have rebooted", err)
-	}
-	return disk.Dir(dir), nil
+	return dir, nil, nil
 }

@@ -3,11 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -99,7 +97,7 @@ func (f *folder) check() error {
 
 func (f *folder) syncAll() error {
 	if f.lock != nil {
-		if err := f.fs.SyncDir(".."); err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+		if err := f.fs.SyncDir(".."); err != nil && !cannotBeSynced(err) {
 			return err
 		}
 	}

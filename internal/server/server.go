@@ -26,7 +26,9 @@ type Config struct {
 	Storage    storage.Options
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
-	// Record is the server's RecordFolder, which must exist. Only a cluster for tests may have nil, since nothing then tells an old data folder from a power cut.
+	// RecordDir is the server's RecordFolder. If it is empty, Record takes its place, and must exist. Only a cluster for tests may
+	// have neither, since nothing then tells an old data folder from a power cut.
+	RecordDir  string
 	Record     disk.FS
 	Limits     replica.Limits
 	OutageKeys replica.OutageKeys
@@ -100,6 +102,10 @@ func Start(c Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	record, err := c.record(&undo, folder)
+	if err != nil {
+		return nil, err
+	}
 
 	files, err := c.files(folder)
 	if err != nil {
@@ -111,7 +117,7 @@ func Start(c Config) (_ *Server, err error) {
 	network := c.network(self, versions)
 	undo.addFunc(network.Close)
 	undo.addFunc(network.KeepAgreedTime(files))
-	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Faults.Record(c.Record),
+	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Faults.Record(record),
 		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits, OutageKeys: c.OutageKeys})
 	if err != nil {
 		return nil, err
