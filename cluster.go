@@ -543,11 +543,12 @@ type VouchOptions struct {
 	// LongestLease is the longest lease that any worker may still believe in. No session is opened until it has run out.
 	// With nil it is an hour if any server is down or has rebooted, and otherwise the longest that they know of. Reopen shortens it.
 	LongestLease *time.Duration
-	// Above is a token that every later one must exceed. It is needed only if the servers' clocks are behind.
+	// Above is a token that every later one must exceed: the highest that your workers or databases have seen, or 1 if nothing
+	// outside Driftproof keeps tokens. Without it, the vouch fails with ErrInvalid if any server is down, has rebooted or has halted.
 	Above Token
 }
 
-// Vouch is VouchWith with the zero options, which keep no other key and no retention rule.
+// Vouch is VouchWith with the zero options, which keep no other key and no retention rule. It fails wherever Above is required.
 func (a Admin) Vouch(ctx context.Context, id uint64) error {
 	return a.VouchWith(ctx, id, VouchOptions{})
 }

@@ -221,7 +221,7 @@ func (t *track) vouch(victims []*process) {
 	}
 	err := retry(func() (refusals error) {
 		for _, p := range rest {
-			_, err := t.driftproof(append([]string{"member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep"}, options...)...)
+			_, err := t.driftproof(append([]string{"member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--above", "1", "--keep-keys", "all", "--retention", "keep"}, options...)...)
 			refusals = errors.Join(refusals, err) // one that has become sure needs none
 		}
 		if s, err := t.status("--timeout=2s"); s.Leader == 0 {

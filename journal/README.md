@@ -101,6 +101,7 @@ The last column marks each entry whose design has been replaced since.
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
 | [a-record-that-cannot-speak](a-record-that-cannot-speak.md) | A record that is missing or has hung, and sets that do not answer after a reboot | |
 | [no-answer-without-the-record](no-answer-without-the-record.md) | Why a server waits for a record that has stopped, and misses one that it never had | |
+| [weighing-all-evidence](weighing-all-evidence.md) | An old witness, a damaged record, a bare mount point, and votes of servers that have rebooted | |
 | [one-sync-for-each-commit](one-sync-for-each-commit.md) | Syncing the log and the record at once | |
 | [roll-call-after-a-reboot](roll-call-after-a-reboot.md) | Why the first leader after a reboot still waits 6 s | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |

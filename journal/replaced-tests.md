@@ -755,3 +755,13 @@ Someone who wrote none of them compared the tests that changed after "The audit'
 
 That reader also changed the audit, which nobody else has checked. Its steady workers in Java and Python now acquire their shard again after a vouch, and all clocks are set at once at the start, from the same draws.
 In an upgrade, the new release's workers start before `upgrade finish` if the run has relays. No earlier limit or check was eased.
+
+## Weighing all evidence about a disk
+
+| Test | What became of it |
+| --- | --- |
+| `TestATornSlotLeavesTheWriteBefore` | It flipped a byte, which is damage and now counts as such. It now leaves out every subset of a write's sectors, at four writes and in both layouts |
+| Two rows of `TestJudgingADisk` | They let a witness excuse a record that could not be read, which was the fault. Both now demand a refusal |
+| `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` and the two beside it | Stricter. The gateway is muted for 5 s, and no longer for 4 s |
+| `TestAServerThatWasReplacedUnderItsIDIsUnsure` | The replacement has a record of its own, as on another machine. With a shared one, the first process is now unsure from its start, and has no cause to warn |
+| Each test that vouches | It gives `--above 1`, which raises no token |

@@ -1,5 +1,5 @@
 /*
- * The halt. Every server's disk goes back and no witness is left, but a storage node or a gateway has seen a later commit.
+ * The halt. Every server's disk goes back and no witness is left, or one only misses the last commits and keeps its own. But a storage node or a gateway has seen a later commit.
  *
  * Raft is reduced to one committed log, which a deposed leader may still believe to be its own. An entry is known by its lineage, which
  * differs between the two histories. The node shows its mark to any server that says it leads. The checks are:
@@ -26,6 +26,7 @@
 #define EARLY_MARK   9 /* a leader tells gateways how far its log has come while it still asks */
 #define NO_ANSWER   10 /* a time limit or a vouch ends the inquiry with no halt, though no set has answered */
 #define LATE_FORK   11 /* the fork of a vouch's halt is the end of the log, where leaders that asked have left their first entries */
+#define OWN_WITNESS 12 /* a leader goes by its own witness, and not by those of its voters */
 
 #define N 2
 #define me _pid
@@ -37,6 +38,7 @@ byte image = NEVER; /* where the log ended when it had gone back, until it takes
 byte right[ENTRIES + 1]; /* the log before it went back */
 bool misled; /* a gateway has a mark which that log lacks */
 bool logged; /* the present term has an entry with data */
+bool keptWitness; /* by server 0, which then needs the vote of the other */
 bool halted, wentBack, gaveUp, everHalted;
 
 /* The node's mark, and the one that each server is checking. */
@@ -64,7 +66,8 @@ inline restart(doubt) {
 active [N] proctype server() {
 end:
   do
-  :: d_step { term < TERMS && !halted -> term++; logged = false; leads[me] = term; heard[me] = false; forget(me) }
+  :: d_step { term < TERMS && !halted -> term++; logged = false; leads[me] = term; heard[me] = false; forget(me);
+      unproven[me] = unproven[me] || keptWitness && me == 0 && unproven[1] && FLAW != OWN_WITNESS }
   :: d_step { LEADS && applied[me] < size -> applied[me]++ }
   :: d_step { LEADS && size < ENTRIES && !halted && !stopped[me] && (!unproven[me] || FLAW == NO_INQUIRY) ->
       assert(!everHalted && (!REUSED || gaveUp));
@@ -109,7 +112,9 @@ end:
       :: size > 0 -> log[size] = 0; size--
       :: break
       od;
-      d_step { wentBack = true; image = size; lineage++; term = 0; restart(true) } }
+      skip;
+      d_step { wentBack = true; image = size; lineage++; term = 0; restart(true) }
+      if :: unproven[0] = false; keptWitness = true :: skip fi }
   :: d_step { halted -> halted = false; everHalted = false; image = NEVER; epoch++; restart(false) } /* an operator vouches */
   od
 }

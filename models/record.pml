@@ -3,7 +3,7 @@
  *
  * The record has a copy of the witness, and two slots for the entries of plain writes, which it syncs at the same time as the log.
  * A power cut takes the witness, and the data folder may once come back from an image, on the same machine or on one with no record.
- * The record's disk may hang, or fail and be unmounted, but it does not go back, and it is mounted at each start. A write that does not
+ * The record's disk may hang, or fail and be unmounted, and its slots may be damaged, but it does not go back, and it is mounted at each start. A write that does not
  * fit the log's disk goes in parts. The checks are:
  *
  * 1. The server acknowledges only what it has synced, and its log has no gap and names no commit that it lacks.
@@ -25,6 +25,8 @@
 #define SPLIT_TRUST   9 /* the write by which a server trusts its log again may go in parts too */
 #define NONE_AGREES  10 /* a missing record passes for one that agrees */
 #define EARLY_FILE   11 /* a server in doubt begins a new record */
+#define SILENT_START 12 /* a server that trusts its log at the start acknowledges it before the record has been written */
+#define SKIPS_DAMAGE 13 /* a record whose slots are damaged passes for one that has none */
 
 #define MIN(a, b) (a < b -> a : b)
 #define MAX(a, b) (a > b -> a : b)
@@ -107,6 +109,10 @@ end:	do
 	:: d_step { busy -> busy = false }
 	:: d_step { step == WAITING && !saved && !busy && WRITABLE && (!doubts || FLAW == EARLY_FILE) -> saveCopy(); saved = true }
 
+	/* A leader with no new entry asks how far the log has come. */
+	:: d_step { step == IDLE && !doubts && !hasCopied && WRITABLE -> saveCopy() }
+	:: d_step { step == IDLE && !doubts && (hasCopied || FLAW == SILENT_START) -> acked = MAX(acked, log) }
+
 	/* An erasure, a stop, or a plain write that did not fit the log's disk. */
 	:: d_step { (step == IDLE || step == SYNCING && plain) && !busy && hasCopied && !doubts -> endWrite(); step = CLEARING }
 	:: d_step { step == CLEARING && WRITABLE -> if :: FLAW != CLEARS_FIRST -> saveCopy() :: else fi; step = CUTTING }
@@ -121,6 +127,7 @@ end:	do
 		if
 		:: skip
 		:: gone = true; copy = 0; to[0] = 0; to[1] = 0
+		:: gone = gone || FLAW != SKIPS_DAMAGE; to[0] = 0; to[1] = 0
 		fi;
 		d_step { wentBack = true; log = oldLog; commit = oldCommit; start() } }
 	od

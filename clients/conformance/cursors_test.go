@@ -205,7 +205,9 @@ func aRecoveryMakesNoReaderSkipOrRepeat(w *world) {
 	w.publish("arrivals", "lost")
 	past := d.do(command{Op: "feed", Prefix: "arrivals"}).Position
 	goBack()
-	w.await("the vouch is taken", func() bool { return w.client.Admin().Vouch(w.ctx, server.ID) == nil })
+	w.await("the vouch is taken", func() bool {
+		return w.client.Admin().VouchWith(w.ctx, server.ID, driftproof.VouchOptions{Above: 1}) == nil
+	})
 	refusal := d.start(command{Op: "feed", Prefix: "arrivals", Position: past}).fails("wrong_cluster").Message
 	advice := regexp.MustCompile(`the mark (\S+) .*position ([\w+/=]+)`).FindStringSubmatch(refusal)
 	w.equal("whether this gives a mark and a position: "+refusal, advice != nil, true)

@@ -118,7 +118,9 @@ func aRecoveryStopsNamedProducers(w *world) {
 	relayed := relay.publish("lost notice")
 
 	goBack()
-	w.await("the vouch is taken", func() bool { return w.client.Admin().Vouch(w.ctx, server.ID) == nil })
+	w.await("the vouch is taken", func() bool {
+		return w.client.Admin().VouchWith(w.ctx, server.ID, driftproof.VouchOptions{Above: 1}) == nil
+	})
 	proxied.reset()
 	w.equal("the notice", relayed.outcome().Error, "conflict")
 	w.equal("the repeat", repeater.publish("line").outcome().Error, "conflict")

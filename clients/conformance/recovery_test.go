@@ -101,7 +101,9 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	w.await("the append is stored", func() bool { return w.describe("new").Next == 3 })
 
 	goBack()
-	w.await("the vouch is taken", func() bool { return w.client.Admin().Vouch(w.ctx, server.ID) == nil })
+	w.await("the vouch is taken", func() bool {
+		return w.client.Admin().VouchWith(w.ctx, server.ID, driftproof.VouchOptions{Above: 1}) == nil
+	})
 	// Another shard gets the lost one's id, and stores the same numbers, before the holder can ask.
 	other, err := w.client.Acquire(w.ctx, "other")
 	w.must(err)

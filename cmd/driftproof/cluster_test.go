@@ -208,8 +208,8 @@ func TestVouch(t *testing.T) {
 	eventually(t, "status to show two unsure servers", func() bool {
 		return strings.Count(s.pipe("", "status", "--json").exits(1), `"role":"unsure"`) == 2
 	})
-	s.ok("member", "vouch", "1", "--accept-risk")
-	s.ok("member", "vouch", "2", "--accept-risk")
+	s.ok("member", "vouch", "1", "--accept-risk", "--above", "1")
+	s.ok("member", "vouch", "2", "--accept-risk", "--above", "1")
 	s.equal(s.ok("read", "s"), "kept\n")
 }
 

@@ -108,7 +108,7 @@ func TestAServerThatWasReplacedUnderItsIDIsUnsure(t *testing.T) {
 	s, c := newCluster(t, 3)
 	n := c.Servers[1]
 	w := s.startWriter("s", "30s")
-	for _, args := range [][]string{{"--dir", t.TempDir(), "--witness-dir", t.TempDir()}, nil} {
+	for _, args := range [][]string{{"--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--record-dir", t.TempDir()}, nil} {
 		n.Kill()
 		n.Args = args
 		s.equal(n.Start(t.Context()), nil)

@@ -67,3 +67,11 @@ func TestTheManualsCommandsRun(t *testing.T) {
 		})
 	}
 }
+
+func TestTheManualsVouchDoesNothingAsItStands(t *testing.T) {
+	s, _ := openCluster(t, local.Config{Servers: 1, Secure: true})
+	for _, page := range []string{"operate/recovery.md", "operate/runbook.md"} {
+		command := regexp.MustCompile(`(?m)^ *driftproof member vouch .*`).Find(must(os.ReadFile("../../docs/" + page)))
+		s.script(`driftproof() { "$0" "$@"; }; `+string(command)).exits(2, "--above")
+	}
+}

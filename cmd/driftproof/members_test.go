@@ -93,9 +93,9 @@ func TestStatusAndVouchWithAWipedServerAndNoLeader(t *testing.T) {
 	down := decode[totals](s.pipe("", "status", "--json").exits(1))[0]
 	s.equal(fmt.Sprintln(down.Totals, *down.Events, down.Term > 0), "last_known 2 true\n")
 
-	reader.pipe("", "member", "vouch", "3", "--accept-risk").exits(1, `"reader"`)
+	reader.pipe("", "member", "vouch", "3", "--accept-risk", "--above", "1").exits(1, `"reader"`)
 	s.whileDown("can vouch")
-	s.ok("member", "vouch", "3", "--accept-risk", "--addr", wiped.Door, "--no-discovery")
+	s.ok("member", "vouch", "3", "--accept-risk", "--above", "1", "--addr", wiped.Door, "--no-discovery")
 	s.equal(s.ok("read", "s"), "one\ntwo\n")
 }
 

@@ -59,8 +59,8 @@ func TestServerWithNoMajorityTrustsOnlyItsOutageKeys(t *testing.T) {
 	at(revoked).pipe("", "status", "--no-discovery", "--timeout", "3s").exits(1, "that key 2 has not been revoked")
 	admin.equal(get(revoked, "/debug/pprof/heap") == http.StatusOK, false)
 	at(revoked).pipe("", append(staleRead, "--timeout", "3s")...).exits(1)
-	at(revoked).pipe("", "member", "vouch", "3", "--accept-risk").exits(1, "--outage-keys")
-	at(c.Key).ok("member", "vouch", "3", "--accept-risk")
+	at(revoked).pipe("", "member", "vouch", "3", "--accept-risk", "--above", "1").exits(1, "--outage-keys")
+	at(c.Key).ok("member", "vouch", "3", "--accept-risk", "--above", "1")
 }
 
 func TestServerThatLosesItsMajorityTakesNoVouchFromASecondAdminKey(t *testing.T) {
@@ -72,7 +72,7 @@ func TestServerThatLosesItsMajorityTakesNoVouchFromASecondAdminKey(t *testing.T)
 		n.Kill()
 	}
 	left := admin.with("DRIFTPROOF_ADDR="+c.Servers[2].Door, "DRIFTPROOF_KEY="+second)
-	left.pipe("", "member", "vouch", "3", "--accept-risk").exits(1, "cannot confirm with a majority")
+	left.pipe("", "member", "vouch", "3", "--accept-risk", "--above", "1").exits(1, "cannot confirm with a majority")
 }
 
 // A server whose peers fall silent may have been removed, and the key revoked since.

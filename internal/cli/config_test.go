@@ -80,6 +80,7 @@ func TestAKeyThatAConfigFileHasTwiceIsNotRepeated(t *testing.T) {
 
 // Every command has an example, its own or its group's, and each example parses.
 func TestExamplesParse(t *testing.T) {
+	variables := strings.NewReplacer(`"$HIGHEST_TOKEN"`, "7", `"$VALID_KEYS"`, "2,3", `"$LONGEST_LEASE"`, "10s")
 	var c commands
 	parser := newParser(&c)
 	for _, command := range parser.Model.Children {
@@ -94,7 +95,7 @@ func TestExamplesParse(t *testing.T) {
 				if example, _, _ = strings.Cut(example, "|"); !isExample || strings.Contains(example, "--config") {
 					continue
 				}
-				if _, err := newParser(new(commands)).Parse(strings.Fields(example)); err != nil {
+				if _, err := newParser(new(commands)).Parse(strings.Fields(variables.Replace(example))); err != nil {
 					t.Errorf("%s: %v", line, err)
 				}
 			}

@@ -30,7 +30,7 @@ type memberVouchCmd struct {
 	AcceptRisk bool     `help:"Go ahead."`
 	KeepKeys   []string `placeholder:"ID" help:"The keys that stay valid besides yours, or 'all'. The others are revoked for good."`
 	Retention  string   `placeholder:"keep|drop" help:"What becomes of the retention rules. The default is to drop them, which deletes nothing."`
-	Above      uint64   `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. Give it if the servers' clocks may be behind."`
+	Above      uint64   `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen, or 1 if nothing outside Driftproof keeps tokens. It is required unless every server answers and still has its witness."`
 	leaseFlag
 }
 
@@ -42,10 +42,15 @@ A vouch lets the cluster go on from the freshest log that is left. If that is ol
 
   - Every lease ends, and no session opens until the longest has run out. That may take an hour, unless you give --longest-lease. Pools then rejoin by themselves.
   - Every key but yours is revoked, as it may have been in the lost part. To keep your workers' keys, give --keep-keys.
-  - The retention rules are removed for the same reason, unless you give --retention keep.`
+  - The retention rules are removed for the same reason, unless you give --retention keep.
+  - New tokens are above --above. If a server is down or has rebooted, nothing else proves how high the lost ones were.`
 
 func (memberVouchCmd) Help() string {
-	return vouchRisk + "\n\nExample:\n\n    driftproof member vouch 2 --accept-risk --keep-keys all --retention keep --longest-lease 10s"
+	return vouchRisk + `
+
+Example, which does nothing until you have set its variables:
+
+    driftproof member vouch 2 --accept-risk --above "$HIGHEST_TOKEN" --keep-keys "$VALID_KEYS" --longest-lease "$LONGEST_LEASE"`
 }
 
 func (c memberVouchCmd) options() (driftproof.VouchOptions, error) {
@@ -100,7 +105,7 @@ func (reopenCmd) Help() string {
 
 Example:
 
-    driftproof reopen --longest-lease 10s`
+    driftproof reopen --longest-lease "$LONGEST_LEASE"`
 }
 
 func (c reopenCmd) Run(a *app) error {

@@ -119,7 +119,7 @@ func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
 			return strings.Contains(fmt.Sprint(status.Reasons), "vouch for the disks that went back")
 		})
 		for i := range c.Doors {
-			options := driftproof.VouchOptions{KeepAllKeys: true, KeepRetention: true, LongestLease: new(time.Duration(0))}
+			options := driftproof.VouchOptions{Above: 1, KeepAllKeys: true, KeepRetention: true, LongestLease: new(time.Duration(0))}
 			c.until("a vouch is taken", func() bool { return c.door(i, c.Admin).Admin().VouchWith(c.ctx, uint64(i+1), options) == nil })
 		}
 		c.until("the cluster is healthy", func() bool {

@@ -55,7 +55,7 @@ func TestAppendsAfterALossOfTheLogAreNotTakenForOldRuns(t *testing.T) {
 }
 
 // noWait has a recovery open sessions at once.
-var noWait = driftproof.VouchOptions{LongestLease: new(time.Duration)}
+var noWait = driftproof.VouchOptions{Above: 1, LongestLease: new(time.Duration)}
 
 // vouchOnceHalted requires that the nodes notice that the logs have gone back, and gives the operator's word for those logs.
 func (c *historyCluster) vouchOnceHalted() {

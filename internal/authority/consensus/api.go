@@ -52,6 +52,11 @@ type View struct {
 	ServesFrom uint64
 	// Left says that the other servers have left this one's history, so that nothing in it can be relied on.
 	Left bool
+	// Unreadable names the damage that keeps the server from applying its log, and what ends it. It is empty if there is none.
+	Unreadable string
+	// Unwitnessed says that this server leads, and that without the votes of servers which may have gone back it would not.
+	// A late vote can end that.
+	Unwitnessed bool
 }
 
 // Serving reports whether the server should be sent queries.

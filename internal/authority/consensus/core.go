@@ -68,6 +68,8 @@ type Core struct {
 	reads     reads
 	barrier   barrier
 
+	unwitnessed unwitnessed
+
 	incarnations     incarnations
 	keepIncarnations func(incarnations) error
 	keepLead         func(position) error
@@ -134,7 +136,10 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.peer(m.From).campaignedWith = m.position()
 		c.election.fromCandidate(c, &m)
 	case KindPreVoteReply, KindVoteReply:
-		c.history.noteVote(c, &m)
+		if m.Kind == KindVoteReply && !m.Reject && m.Term == c.state.Term {
+			c.history.noteVote(&m)
+			c.unwitnessed.noteVote(c, m.From, m.Beat != 0)
+		}
 		c.election.fromVoter(c, &m)
 	case KindTimeoutNow:
 		if m.From == c.leader && c.mayCampaign() {
@@ -224,6 +229,9 @@ func (c *Core) send(m Message) {
 		place := c.handover.places[c.id]
 		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(place.OldDoors)<<32|uint64(place.Doors)
 	}
+	if m.Kind == KindVoteReply && c.unwitnessed.self {
+		m.Beat = 1
+	}
 	if !c.sure() {
 		m.Nonce = c.nonce
 	}
@@ -277,6 +285,7 @@ func (c *Core) drain() {
 		if rd.SoftState != nil {
 			if rd.RaftState == raft.StateLeader && !c.leading() {
 				c.history.elected(c)
+				c.unwitnessed.noteVote(c, c.id, c.unwitnessed.self)
 			}
 			c.role, c.leader = rd.RaftState, rd.Lead
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,10 +23,12 @@ type Disk struct {
 	// version returns the cluster's.
 	version func() uint8
 
-	// writing keeps an erasure of the record out of a Write, and guards the next two.
+	// writing keeps an erasure of the record out of a Write, and guards the next three.
 	writing sync.Mutex
 	// last is the log as the record last had to learn of it in this run, or nil.
 	last *witnessRecord
+	// redone stands for the record's slots once the log has all that they had at the start, and is otherwise nil.
+	redone *witnessRecord
 	// cramped says that the last write did not fit the disk.
 	cramped bool
 
@@ -63,7 +66,7 @@ func (d *Disk) Write(w *Write) error {
 	if err := d.log.Repair(d.convert(w.repairs)); err != nil {
 		return d.check(err)
 	}
-	p := &recordJob{members: w.members, clears: d.last == nil}
+	p := &recordJob{members: w.members}
 	if w.save {
 		if err := d.save(w, p); err != nil {
 			return err
@@ -77,7 +80,7 @@ func (d *Disk) Write(w *Write) error {
 		d.last = new(witnessRecord)
 		return errors.Join(d.witness.forget(), d.acked.clear(d.last))
 	}
-	if !w.save || !w.witnessed {
+	if !w.save && !w.records || !w.witnessed {
 		return nil
 	}
 	if w.alone && len(w.entries) > 0 {
@@ -86,9 +89,12 @@ func (d *Disk) Write(w *Write) error {
 		}
 	}
 	d.last = new(describe(d.log, w.history))
-	if err := d.witness.record(*d.last); err != nil {
-		return err
-	} else if err := d.acked.finish(p, d.last); err != nil {
+	if w.save { // or else the witness must go on naming this run as the next
+		if err := d.witness.record(*d.last); err != nil {
+			return err
+		}
+	}
+	if err := d.acked.finish(p, d.last); err != nil {
 		return err
 	}
 	w.recordErr = p.membersErr
@@ -261,7 +267,7 @@ func (d *Disk) Close() error {
 
 func (d *Disk) closeRecord() {
 	d.writing.Lock()
-	last := d.last
+	last := cmp.Or(d.last, d.redone)
 	d.writing.Unlock()
 	d.acked.close(last)
 }

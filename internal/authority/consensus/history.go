@@ -58,11 +58,8 @@ func (h *history) set(chain epoch.Chain, begunWith, vouched *pb.Recovery) {
 	}
 }
 
-// noteVote takes a reply to this server's campaign.
-func (h *history) noteVote(c *Core, m *Message) {
-	if m.Kind != KindVoteReply || m.Reject || m.Term != c.state.Term {
-		return
-	}
+// noteVote takes a vote for this server in its present term.
+func (h *history) noteVote(m *Message) {
 	if h.votesIn != m.Term {
 		h.votes, h.votesIn = nil, m.Term
 	}

@@ -28,6 +28,7 @@ const (
 	KindPreVote
 	KindPreVoteReply
 	KindVote
+	// KindVoteReply with Beat has the mark of unwitnessed.go. Earlier releases neither set nor read that.
 	KindVoteReply
 	KindTimeoutNow
 	// KindRead and its reply name the request by Echo and Round. LogTerm, unless it is zero, is the asker's term.

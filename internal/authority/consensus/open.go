@@ -110,7 +110,8 @@ func (c *Core) start(d *Disk, witnessed *witnessRecord) error {
 		return err
 	}
 	known, unread := w.readIncarnations(c.id, c.nonce, d.log.Mark(), c.writer.savedRoster)
-	v := evidence{mark: d.log.Mark(), state: c.state, log: &c.log, witness: witnessed, lead: w.lead(), superseded: known.superseded, record: recorded}.judge()
+	e := evidence{epochs: c.history.chain(), mark: d.log.Mark(), state: c.state, log: &c.log, witness: witnessed, lead: w.lead(), superseded: known.superseded, record: recorded}
+	v := e.judge()
 	if err := cmp.Or(w.follow(v, witnessed, describe(d.log, c.writer.savedHistory)), v.refusal, unread); err != nil {
 		return err
 	} else if err := w.keepIncarnations(known); err != nil {
@@ -118,6 +119,9 @@ func (c *Core) start(d *Disk, witnessed *witnessRecord) error {
 	}
 	c.state, c.trust, c.incarnations = v.state, v.trust, known
 	c.trust.forgetAcceptedLoss(c)
+	d.log.BeginRun(c.nonce)
+	c.writer.next.records = v.trusted && recorded.kept
+	c.unwitnessed = unwitnessed{self: Unwitnessed(w.fs), founded: e.onlyFounded(), note: w.noteUnwitnessed}
 	c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
 	c.record = record{kept: recorded.kept, members: recorded.members, unkept: map[string]error{}}
 	c.noteAddresses(recorded.members.GetMembers())

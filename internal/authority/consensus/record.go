@@ -77,8 +77,14 @@ func (d *Disk) readRecorded(witnessed *witnessRecord) (r recorded, err error) {
 		return r, nil
 	}
 	var later *redo
-	if r.acked, later, r.ackedErr = readAcked(d.acked.folder); later != nil {
+	if r.acked, later, r.ackedErr = readAcked(d.acked.folder); errors.Is(r.ackedErr, wire.ErrGarbled) {
+		r.damaged, r.ackedErr = true, nil
+	}
+	if later != nil {
 		r.acked, err = d.finishWrite(later, witnessed)
+	}
+	if r.damaged { // the next start must see that too
+		d.redone = nil
 	}
 	r.members, r.membersErr = readRecord(d.acked.folder)
 	return r, err

@@ -48,8 +48,10 @@ type ackedFile struct {
 	// head is how the last write of the open file began, at headAt.
 	head   []byte
 	headAt int64
-	slot   int64
-	buffer []byte
+	// slot is the next to be written, and slots counts those since the copy. sectored says which layout the file's slots have.
+	slot, slots     int64
+	sectored        bool
+	buffer, sectors []byte
 }
 
 // keepIn has the caller's goroutine do the work.
@@ -95,7 +97,8 @@ func (a *ackedFile) update() error {
 	if done := p.done.Load(); done != nil {
 		err = a.saveCopy(done, p.clears)
 	} else if err = a.saveRedo(p.ahead); errors.Is(err, syscall.ENOSPC) {
-		return nil // the copy needs no new block, and follows once the log has finished
+		p.clears = true // of a part of the slot
+		return nil      // the copy needs no new block, and follows once the log has finished
 	}
 	if err != nil {
 		a.drop() // its disk may be mounted anew
@@ -126,7 +129,9 @@ func (a *ackedFile) write(b []byte, at int64) error {
 }
 
 // saveCopy empties the slots only once the copy is safe, since until then they may be all that tells of the last writes.
+// It always empties those of a file that has just been opened, where a write may have failed halfway.
 func (a *ackedFile) saveCopy(log *witnessRecord, clears bool) error {
+	clears, a.slots = clears || a.head == nil, 0
 	if err := a.write(log.code(), 0); err != nil || !clears {
 		return err
 	}
@@ -172,6 +177,7 @@ func (a *ackedFile) close(log *witnessRecord) {
 }
 
 // readAcked returns the copy of the witness, or nil if there is no sound one. That of a halted server is zero. It also returns any later write.
+// If the slots are damaged, it returns what is sound together with wire.ErrGarbled.
 func readAcked(folder disk.FS) (*witnessRecord, *redo, error) {
 	b, err := disk.ReadFile(folder, ackedName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -183,5 +189,6 @@ func readAcked(folder disk.FS) (*witnessRecord, *redo, error) {
 	if copied == nil {
 		return nil, nil, nil
 	}
-	return copied, latestRedo(b, copied), nil
+	later, err := latestRedo(b, copied)
+	return copied, later, err
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"syscall"
 	"testing"
@@ -80,16 +81,58 @@ func TestDisksThatGoBackByOneWriteLoseNothingAndByTwoAreNoticed(t *testing.T) {
 	}
 }
 
-func TestATornSlotLeavesTheWriteBefore(t *testing.T) {
-	w := recordingWorld(t, 3)
+func TestAStartWithoutTheRecordsLeavesTheirLastWriteToTheNext(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := recordingWorld(t, size)
+		w.run(100 * ms)
+		w.recordsAhead()
+		w.blackout()
+		records := map[*server]disk.FS{}
+		each(w.all(), func(s *server) { records[s], s.record = s.record, disk.NewMem(w.rand) }, (*server).start)
+		w.expectNoLeader(time.Second)
+		each(w.all(), (*server).kill, func(s *server) { s.record = records[s] }, (*server).start)
+		w.settle()
+	}
+}
+
+func TestAStartWithNoRoomForTheRecordsLastWriteSavesNoLoss(t *testing.T) {
+	w := recordingWorld(t, 1)
 	w.run(100 * ms)
 	w.recordsAhead()
-	s := w.leader()
-	acked, _ := s.disk.log.Last()
-	w.must(s.record.(*disk.Mem).Corrupt(ackedName, redoAt+(1-s.disk.acked.slot)*redoSlot+redoHeader, 1))
-	if _, got, err := readAcked(s.record); err != nil || got == nil || got.last().index != acked {
-		t.Errorf("the record says %+v, %v, and the log ends at %d", got, err, acked)
+	w.blackout()
+	s := w.servers[1]
+	_, _, err := Open(CoreConfig{ID: s.id, Seeds: w.seeds, FS: noRoomInFiles{s.fs}, Witness: s.witness, Record: s.record, Nonce: 1, Proposer: s})
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the start returned %v", err)
 	}
+	s.start()
+	w.settle()
+}
+
+// noRoomInFiles is a full disk with copy on write.
+type noRoomInFiles struct{ disk.FS }
+
+func (f noRoomInFiles) Open(name string) (disk.File, error) {
+	file, err := f.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return noRoomForSlots{file}, nil
+}
+
+func TestAnUnsureServerLeavesNoEntryInItsRecordWhenItStops(t *testing.T) {
+	w := recordingWorld(t, 3)
+	old := w.images()
+	w.run(100 * ms)
+	w.blackout()
+	s := w.servers[1]
+	s.start()
+	w.must(s.disk.Close())
+	if s.losePower(); s.recordHasEntries() {
+		t.Error("the record has entries")
+	}
+	each([]*server{s}, old, (*server).start)
+	s.expectProblem("its record shows that it has lost writes")
 }
 
 func TestAPowerCutOnFullDisksNeedsNoOperator(t *testing.T) {
@@ -163,7 +206,7 @@ func TestTheRecordTakesNoEntriesUntilTheUpgradeIsFinished(t *testing.T) {
 
 func FuzzRedo(f *testing.F) {
 	before := witnessRecord{Mark: wal.Mark{Run: 1, Writes: 2}, extent: extent{last: position{6, 2}, epoch: loggedIn{known: true}}}
-	f.Add((&redo{before, position{5, 2}, []*raftpb.Entry{newEntry(7, 2, raftpb.EntryNormal, []byte("event"))}}).code(nil))
+	f.Add((&redo{before, position{5, 2}, []*raftpb.Entry{newEntry(7, 2, raftpb.EntryNormal, []byte("event"))}, false}).code(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if len(b) >= 8 { // or else hardly any input would get past the checksum
 			b = bytes.Clone(b)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -66,6 +67,61 @@ func TestRecordsNoticeThatAllDisksWentBackInAReboot(t *testing.T) {
 		w.blackout()
 		each(w.all(), right, (*server).start)
 		w.settle()
+	}
+}
+
+func TestAnOlderWitnessHidesNoRecord(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := recordingWorld(t, size)
+		each(w.all(), (*server).kill)
+		old, witnesses := w.images(), map[*server]*disk.Mem{}
+		each(w.all(), func(s *server) { witnesses[s], s.witness = s.witness, disk.NewMem(w.rand) }, (*server).start)
+		w.settle()
+		each(w.all(), (*server).kill, old, func(s *server) { s.witness = witnesses[s] }, (*server).start)
+		w.expectNoLeader(3 * time.Second)
+		w.servers[1].expectProblem("its record shows that it has lost writes")
+	}
+}
+
+// The record is put back to stand for one that failed in the last write of the run before.
+func TestARestartedServerAcknowledgesNothingThatItsRecordLacks(t *testing.T) {
+	w := recordingWorld(t, 2)
+	w.commitOne()
+	leader, s := w.leader(), w.followers()[0]
+	behind, committed := s.record.(*disk.Mem).Clone(), w.committed
+	s.mute = true
+	w.commitOne()
+	s.kill()
+	s.record, s.mute = behind, false
+	s.start()
+	w.until("the entry is committed", func() bool { return leader.core.state.Commit > committed })
+	copied, later, err := readAcked(s.record)
+	if err != nil || copied.last.index <= committed && (later == nil || later.last().index <= committed) {
+		t.Errorf("entry %d is committed, and the record has %+v and %+v: %v", committed+1, copied, later, err)
+	}
+}
+
+// Each failed try on a full disk takes a number, and a write that only records a compaction may then fit.
+func TestTheLogsOwnWritesBringNoOldDiskToItsRecordsCount(t *testing.T) {
+	w := recordingWorld(t, 1)
+	w.commitOne()
+	s, old, damaged := w.leader(), w.images(), w.committed
+	for range 3 {
+		w.commitOne()
+	}
+	each(w.all(), (*server).losePower, old)
+	s.damageEntry(damaged)
+	s.start()
+	s.fs.SetFull(true)
+	for range 10 {
+		if err := s.disk.log.Save(s.core.state, []wal.Entry{{Index: damaged + 1, Term: s.core.state.Term, Data: make([]byte, 1<<20)}}); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+	}
+	s.fs.SetFull(false)
+	w.must(s.disk.log.Repair([]wal.Entry{{Index: damaged, Term: s.core.log.term(damaged), Data: entryLabel(damaged)}}))
+	if each(w.all(), (*server).losePower, (*server).start); !s.core.lost() {
+		t.Error("the old disk passes")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -13,12 +14,14 @@ import (
 // evidence is all that a server's own files say about its disk when it starts. Only judge draws conclusions from it.
 // See journal/judging-once.md before adding to it.
 type evidence struct {
-	// The data folder has the first three. Any of them may be old.
-	mark  wal.Mark
-	state wal.State
-	log   *logView
+	// The data folder has the first four. Any of them may be old.
+	epochs epoch.Chain
+	mark   wal.Mark
+	state  wal.State
+	log    *logView
 
-	// The witness is in memory, so it cannot be old, but a reboot takes it away. It is nil if it is gone or garbled.
+	// The witness is in memory, so no image takes it back, but a reboot takes it away. It is nil if it is gone or garbled.
+	// It is old if the server has since run with another, which only the record can show.
 	witness *witnessRecord
 	// lead is the last commit that the server made as the leader, or zero.
 	lead position
@@ -34,8 +37,18 @@ type recorded struct {
 	kept    bool // the server is set up to keep one
 	members *pb.Membership
 	// acked is how far the log had come when the server last acknowledged anything.
-	acked                *witnessRecord
+	acked *witnessRecord
+	// damaged says that the record has lost a part which may have known of more.
+	damaged              bool
 	membersErr, ackedErr error
+}
+
+// unread says why a part is not known. A read that fails proves nothing either way.
+func (r recorded) unread() error {
+	if r.membersErr != nil && !errors.Is(r.membersErr, wire.ErrGarbled) {
+		return r.membersErr
+	}
+	return r.ackedErr
 }
 
 // verdict says how a server starts. It trusts its disk if there is no doubt. Otherwise it waits, unsure, until one of the
@@ -57,7 +70,7 @@ const (
 	keepWitness   witnessChange = iota
 	renewWitness                // it takes this run as the next
 	forgetWitness               // it says nothing until the server is sure
-	forgetCount                 // it keeps the extent, but no count of writes, which the log's own bookkeeping could yet reach
+	forgetCount                 // it keeps the extent and the run, but no count of writes, which the log's own bookkeeping could yet reach
 )
 
 // judge is pure.
@@ -66,11 +79,17 @@ func (e evidence) judge() verdict {
 	if e.witness != nil && e.onlyFounded() && e.witness.founding != e.state.Founding {
 		e.witness = nil // it is from an earlier cluster of the same name
 	}
-	if e.witness != nil && e.witness.agrees(e.mark) && !e.state.Lost {
+	outdated := e.witness != nil && e.recordKnowsMore()
+	if e.witness != nil && !outdated && e.witness.agrees(e.mark) && !e.state.Lost {
 		v.witness = renewWitness
 	} else {
-		v.weighWitness(e)
+		if v.weighWitness(e); outdated {
+			v.outdateWitness()
+		}
 		v.weighRecord(e)
+	}
+	if err := e.record.unread(); err != nil {
+		v.refusal = fmt.Errorf("the record, which would show lost writes, cannot be read: %w: start the server again once it can", err)
 	}
 	if e.superseded {
 		v.doubt = cmp.Or(v.doubt, doubtReplaced)
@@ -80,6 +99,28 @@ func (e evidence) judge() verdict {
 }
 
 func (e evidence) onlyFounded() bool { return e.mark.Run == 0 && e.mark.Writes > 0 }
+
+// recordKnowsMore reports whether the server has gone on without its witness. Within one run the witness is written first,
+// and so has the last word: a write that only the record has was never acknowledged.
+func (e evidence) recordKnowsMore() bool {
+	w, r := e.witness, e.record
+	switch a := r.acked; {
+	case a == nil:
+		return r.members.GetIndex() > max(w.last.index, e.log.last().index)
+	case a.Run == w.Run, a.Run == 0, a.epoch.isLeftBy(e.epochs):
+		return false
+	default:
+		return r.damaged || a.term > w.term || a.last.fresherThan(w.last) || a.commit.index > w.commit.index
+	}
+}
+
+// outdateWitness leaves only what the witness holds against the disk. It cannot say how far the server has come.
+func (v *verdict) outdateWitness() {
+	v.witness, v.unwitnessed, v.witnessed, v.lastAcked = forgetWitness, true, extent{}, position{}
+	if !v.state.Lost {
+		v.doubt = "it has run with another witness since it had this one"
+	}
+}
 
 // weighWitness says why the witness does not show that the disk is current, and takes from it what the server had done.
 func (v *verdict) weighWitness(e evidence) {
@@ -117,13 +158,9 @@ func (v *verdict) weighWitness(e evidence) {
 	v.raiseFloor(v.witnessed)
 }
 
-// weighRecord notes what the record proves that a disk in doubt has lost. A read that fails proves nothing either way.
+// weighRecord notes what the record proves that a disk in doubt has lost.
 func (v *verdict) weighRecord(e evidence) {
 	r, last := e.record, e.log.last()
-	if r.membersErr != nil && !errors.Is(r.membersErr, wire.ErrGarbled) {
-		v.refuse(r.membersErr)
-		return
-	}
 	if r.members != nil {
 		if e.mark.Run == 0 {
 			v.lose("it has only been founded, though this server has run before")
@@ -134,17 +171,18 @@ func (v *verdict) weighRecord(e evidence) {
 			v.raiseFloor(extent{commit: position{index: r.members.Index}})
 		}
 	}
-	switch {
-	case !r.kept, v.witnessed != extent{}: // the rest only stands in for the witness
-	case r.ackedErr != nil:
-		v.refuse(r.ackedErr)
-	case r.acked == nil:
-		if v.unrecorded = !v.state.Lost && last.term > foundingTerm; v.unrecorded {
-			v.doubt = "its witness and its record are both gone, as on a new machine with a copy of the data folder"
-		}
-	case r.acked.Run != 0 && !r.acked.agrees(e.mark) && !r.acked.isMetBy(e.log):
+	if !r.kept || r.unread() != nil || v.witnessed != (extent{}) { // the rest only stands in for a witness that knows as much
+		return
+	}
+	if a := r.acked; a != nil && a.Run != 0 && !a.agrees(e.mark) && !a.isMetBy(e.log) {
 		v.lose("its record shows that it has lost writes")
-		v.raiseFloor(r.acked.extent)
+		v.raiseFloor(a.extent)
+	}
+	v.unrecorded = (r.acked == nil || r.damaged) && !v.state.Lost && last.term > foundingTerm
+	if v.unrecorded && r.damaged {
+		v.doubt = "its witness is gone, and its record is damaged"
+	} else if v.unrecorded {
+		v.doubt = "its witness and its record are both gone, as on a new machine with a copy of the data folder"
 	}
 }
 
@@ -153,10 +191,6 @@ func (v *verdict) lose(reason string) {
 	if !v.state.Lost {
 		v.state.Lost, v.doubt = true, reason
 	}
-}
-
-func (v *verdict) refuse(err error) {
-	v.refusal = fmt.Errorf("the record, which would show lost writes, cannot be read: %w: start the server again once it can", err)
 }
 
 // raiseFloor takes a commit that the witness or the record knows of.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -53,7 +54,14 @@ func TestJudgingADisk(t *testing.T) {
 		{"a restart", nil, "", outcome{witness: renewWitness}},
 		{"a write that nobody was told of", []change{func(e *evidence) { e.mark.Writes++ }}, "", outcome{witness: renewWitness}},
 		{"a run that told nobody", []change{func(e *evidence) { e.mark, e.witness.next = wal.Mark{Run: 8, Writes: 1}, 8 }}, "", outcome{witness: renewWitness}},
-		{"the witness needs no record", []change{noMembers, noAcked}, "", outcome{witness: renewWitness}},
+		{"the witness needs no record", []change{noRecord}, "", outcome{witness: renewWitness}},
+		{"it excuses no unread one", []change{noMembers, noAcked}, refused, outcome{witness: renewWitness}},
+		{"a record from before a recovery", []change{func(e *evidence) {
+			e.record.acked.Run, e.record.acked.commit.index = 6, 12
+			e.epochs = epoch.Chain{{Id: 1}, {Id: 2, Fork: 7, Vouches: []uint64{1}}}
+		}}, "", outcome{witness: renewWitness}},
+		{"only the record's members know more", []change{grown, func(e *evidence) { e.record.acked = nil }}, "it is from before a change",
+			outcome{lost: true, unwitnessed: true, floor: 12, witness: forgetWitness}},
 		{"a clone has run", []change{cloned}, doubtReplaced, outcome{witness: renewWitness}},
 
 		{"an empty disk", []change{emptyDisk}, "it was empty", outcome{lost: true, floor: 9}},
@@ -63,7 +71,7 @@ func TestJudgingADisk(t *testing.T) {
 		{"an old disk that led earlier", []change{oldDisk, func(e *evidence) { e.lead = position{10, 2} }}, "it has lost writes", outcome{lost: true, floor: 9, witness: forgetCount}},
 		{"a log whose end is damaged", []change{func(e *evidence) { e.state.Lost = true }}, "it has lost writes", outcome{lost: true, floor: 9, witness: forgetCount}},
 		{"a disk that has every entry", []change{oneWrite}, "its witness does not know", outcome{floor: 9, witness: forgetCount}},
-		{"the witness outranks the record", []change{oneWrite, noAcked}, "its witness does not know", outcome{floor: 9, witness: forgetCount}},
+		{"a witness in doubt and an unread record", []change{oneWrite, noAcked}, refused, outcome{floor: 9, witness: forgetCount}},
 		{"an earlier release's witness", []change{oneWrite, func(e *evidence) { e.witness.epoch = loggedIn{} }}, "its witness does not know",
 			outcome{unwitnessed: true, floor: 9, witness: forgetCount}},
 
@@ -92,7 +100,7 @@ func TestJudgingADisk(t *testing.T) {
 		}
 		v := e.judge()
 		if errors.Is(v.refusal, io.ErrNoProgress) {
-			v.doubt = refused
+			v.doubt, v.trusted = refused, false
 		}
 		got := outcome{v.state.Lost, v.unrecorded, v.unwitnessed, v.state.FloorIndex, v.witness}
 		if got != row.outcome || !strings.HasPrefix(v.doubt, row.doubt) || v.trusted != (row.doubt == "") {

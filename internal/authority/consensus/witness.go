@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/epoch"
@@ -218,29 +219,8 @@ func (w *witness) follow(v verdict, was *witnessRecord, current witnessRecord) e
 	case forgetWitness:
 		return w.forget()
 	case forgetCount:
-		return w.record(witnessRecord{extent: v.witnessed, term: was.term, founding: was.founding})
+		return w.record(witnessRecord{Mark: wal.Mark{Run: was.Run, Writes: math.MaxUint64}, extent: v.witnessed, term: was.term, founding: was.founding})
 	case keepWitness:
 	}
 	return nil
 }
-
-// unwitnessedName is an empty file beside the witness. It outlasts a restart, by which time the server may have a new witness.
-const unwitnessedName = "unwitnessed"
-
-func (w *witness) noteUnwitnessed() error {
-	file, err := openOrCreate(w.fs, unwitnessedName)
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
-// Unwitnessed reports whether a server has started without its witness since the last call of ClearUnwitnessed.
-// Even once it is sure, its disk may then have gone back together with all the others.
-func Unwitnessed(witness disk.FS) bool {
-	_, err := disk.ReadFile(witness, unwitnessedName)
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// ClearUnwitnessed says that the log has been checked against what other nodes have seen.
-func ClearUnwitnessed(witness disk.FS) error { return witness.Remove(unwitnessedName) }

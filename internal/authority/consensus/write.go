@@ -28,6 +28,8 @@ type Write struct {
 	// save asks for state and entries to be synced, and witnessed for the witness to be raised then.
 	// alone says that a commit may rest on this log only.
 	save, witnessed, alone bool
+	// records asks for the record to learn of the log, even if nothing is saved. The last run may have ended between the two.
+	records bool
 	// forgets asks for the witness to be cleared.
 	forgets bool
 	state   wal.State
@@ -138,7 +140,7 @@ func (w *writer) start(c *Core) {
 		// A new commit index alone is not worth a write. It goes with the next.
 		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.durableState().Lost != w.saved.Lost ||
 			!slices.Equal(c.incarnations.Known, w.savedRoster.Known) || c.history.durable != w.savedHistory
-		if next.save || next.forgets || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
+		if next.save || next.records || next.forgets || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
 		if len(next.responses) == 0 {
@@ -151,7 +153,7 @@ func (w *writer) start(c *Core) {
 	job := w.next
 	job.state, job.last = c.durableState(), c.log.last().index
 	job.witnessed, job.inspect = (c.trust.trusted || job.trusts) && c.history.GetVouched() == nil, len(c.repair.damage) > 0
-	if job.save && job.witnessed {
+	if (job.save || job.records) && job.witnessed {
 		job.members = c.record.due(c)
 	}
 	job.alone = len(c.conf.Voters) == 1

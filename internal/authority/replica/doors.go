@@ -170,6 +170,17 @@ func (r *Replica) announce() {
 	}
 }
 
+// dropGateways has every gateway dial again.
+func (d *doors) dropGateways() {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
+		if l.gateway != "" {
+			go l.conn.Close() // closing TLS may block, and the reader reports the end
+		}
+	}
+}
+
 func (d *doors) dropSilent() {
 	d.mu.RLock()
 	defer d.mu.RUnlock()

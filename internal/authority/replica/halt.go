@@ -50,18 +50,27 @@ func (r *Replica) giveUpInquiry() error {
 	return r.unavailable("has yet to hear what the other nodes know to be committed")
 }
 
-// awaitProof gives out what was held back.
-func (r *Replica) awaitProof() {
-	q := &r.inquiry
-	select {
-	case <-q.proven:
-	case <-r.ctx.Done():
-		return
+// noteVotes follows each change of the view, before anyone acts on it. A leader's own witness shows that its disk has not gone
+// back, but only its voters' show that its log has every commit. It is called inside the consensus loop.
+func (r *Replica) noteVotes(old, v consensus.View) {
+	r.inquiry.votersUnwitnessed.Store(v.Unwitnessed)
+	if v.Unwitnessed && (!old.Leading || old.Term != v.Term) {
+		r.inquiry.reopen()
+		r.doors.dropGateways() // each says only in its hello what it has seen
 	}
-	r.announce()
-	r.controller.SendLedgers()
-	if q.unwitnessed.Load() {
-		_ = consensus.ClearUnwitnessed(r.cfg.Witness) // or else the next start asks for longer than it must
+}
+
+// followProofs gives out what was held back.
+func (r *Replica) followProofs() {
+	for {
+		select {
+		case <-r.inquiry.proven:
+		case <-r.ctx.Done():
+			return
+		}
+		r.announce()
+		r.controller.SendLedgers()
+		r.node.Proven()
 	}
 }
 
@@ -97,6 +106,7 @@ func (r *Replica) checkRecord(term uint64) {
 	if floor := r.memory.remembered.Load().GetTokenFloor(); floor != 0 && r.inquiry.unproven.Load() {
 		r.NoteSeen(fmt.Sprint("the record of server ", r.cfg.ID), &pb.LogMark{TokenFloor: floor})
 	}
+	r.inquiry.driftPPM.Store(r.machine.DriftPPM()) // only this goroutine changes the machine
 	r.inquiry.checkedIn.Store(term)
 	r.controller.Wake()
 }

@@ -10,23 +10,24 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 const (
 	// briefInquiry covers a poll that times out, and then that of a far node.
 	briefInquiry = 3 * sets.ReportTimeout
-	// rebootInquiry is for gateways and unlisted nodes, which cannot be polled. A reboot closes none of their connections, so they
-	// call again only once those have timed out: a gateway after 3 s, and a storage node after up to 4 s. The rest is for the
-	// handshakes, the leader's visit and the drift of both clocks. Those that have answered cannot show that none is missing:
-	// see journal/roll-call-after-a-reboot.md.
-	rebootInquiry = 6 * time.Second
+	// rebootInquiry is for gateways and unlisted nodes, which cannot be polled. It covers one that can reach the leader from 5 s after
+	// the election on, and then takes a rest, a dial and the leader's visit. A reboot closes none of their connections, but those time out
+	// sooner. Those that have answered cannot show that none is missing: see journal/roll-call-after-a-reboot.md.
+	// This and the next are real times, so the leader's clock must show more.
+	rebootInquiry = 7500 * time.Millisecond
 	// longestInquiry is for single storage nodes that boot more slowly than the servers. No time ends the wait for most nodes of one set.
 	longestInquiry = time.Minute
 )
 
 // heard is what a leader has had from the other nodes.
 type heard struct {
-	// rebooted says that neither a witness nor a recovery of the leader's own shows the log to be current.
+	// rebooted says that neither the witnesses of the leader and its voters, nor a recovery of its own, show the log to be current.
 	rebooted       bool
 	aSet, allNodes bool
 	// inTerm and inAll are how long the server has asked, and longest is how long it waits for single nodes.
@@ -52,13 +53,17 @@ type inquiry struct {
 	polls   polls
 	longest time.Duration
 
-	// unproven says that no leader is known to have asked the other nodes since this process started. Then proven is closed.
+	// unproven says that no leader is known to have asked the other nodes since this process started, or since it was elected
+	// by servers that may have gone back. When that ends, proven rings.
 	unproven atomic.Bool
-	proven   chan struct{}
+	proven   wake.Bell
 	// unwitnessed says that the server has also been without its witness since the log was last proven.
 	unwitnessed atomic.Bool
-	checking    atomic.Bool // NoteSeen is at work
-	due         atomic.Pointer[dueHalt]
+	// votersUnwitnessed is consensus.View.Unwitnessed.
+	votersUnwitnessed atomic.Bool
+	driftPPM          atomic.Uint64
+	checking          atomic.Bool // NoteSeen is at work
+	due               atomic.Pointer[dueHalt]
 	// haltedIn is the latest term in which this server has proposed a halt.
 	haltedIn atomic.Uint64
 	// checkedIn is the latest term in which the gateways' marks and the record have been looked at.
@@ -120,22 +125,43 @@ func (q *inquiry) advance(term uint64, now clock.Instant) {
 
 func (q *inquiry) heard(latest *pb.Epoch) heard {
 	ownRecovery := epoch.IsRecovery(latest) && latest.GetTerm() == q.term
-	return heard{rebooted: q.unwitnessed.Load() && !ownRecovery,
+	h := heard{rebooted: q.followsReboot() && !ownRecovery,
 		aSet: q.polls.HeardASet(q.term), allNodes: q.polls.HeardAll(), inTerm: q.inTerm, inAll: q.inAll, longest: q.longest}
+	if h.rebooted {
+		h.inTerm, h.inAll = q.atLeast(q.inTerm), q.atLeast(q.inAll)
+	}
+	return h
+}
+
+// atLeast returns the least real time in which a clock within the drift bound moves so far.
+func (q *inquiry) atLeast(d time.Duration) time.Duration {
+	return time.Duration(float64(d) / (1 + float64(q.driftPPM.Load())/1e6))
+}
+
+// reopen begins an inquiry, unless one is unfinished.
+func (q *inquiry) reopen() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.unproven.CompareAndSwap(false, true) {
+		q.inAll, q.inTerm = 0, 0
+	}
 }
 
 func (q *inquiry) prove() {
 	if q.unproven.CompareAndSwap(true, false) {
-		close(q.proven)
+		q.unwitnessed.Store(false)
+		q.proven.Ring()
 	}
 }
 
-// followsReboot reports whether all the servers' disks may have gone back, for all that is known so far.
-func (q *inquiry) followsReboot() bool { return q.unwitnessed.Load() && q.unproven.Load() }
+// followsReboot reports whether most servers' disks may have gone back, for all that is known so far.
+func (q *inquiry) followsReboot() bool {
+	return (q.unwitnessed.Load() || q.votersUnwitnessed.Load()) && q.unproven.Load()
+}
 
 // isInVain reports whether the leader of a term has had time to hear a set, and has heard none. It needs q.mu.
 func (q *inquiry) isInVain(term uint64) bool {
-	return q.unproven.Load() && q.haltedIn.Load() != term && q.term == term && q.inTerm > rebootInquiry && !q.polls.HeardASet(term)
+	return q.unproven.Load() && q.haltedIn.Load() != term && q.term == term && q.atLeast(q.inTerm) > rebootInquiry && !q.polls.HeardASet(term)
 }
 
 // giveUp makes a halt due, if the inquiry is in vain.
@@ -155,9 +181,9 @@ func (q *inquiry) describe(term uint64) []string {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.isInVain(term) {
-		return []string{sets.Inquires + ", and serves nothing until most nodes of one storage set have said what they know to be committed: " +
+		return []string{sets.Inquires + ", or was elected by a server that has, and serves nothing until most nodes of one storage set have said what they know to be committed: " +
 			"start them. If every set is gone for good, vouch for a majority of the servers"}
 	}
-	return []string{fmt.Sprintf(sets.Inquires+", and serves nothing until the other nodes have said what they know to be committed: "+
-		"that takes %v, or up to %v while a storage node is silent", rebootInquiry, q.longest)}
+	return []string{fmt.Sprintf(sets.Inquires+", or was elected by a server that has, and serves nothing until the other nodes have said what they know to be committed: "+
+		"that takes about %v, or %v while a storage node is silent", rebootInquiry.Round(time.Second), q.longest)}
 }

@@ -24,6 +24,7 @@ func (a app) Changed(v consensus.View) {
 	if v.Leading {
 		term = v.Term
 	}
+	a.noteVotes(a.raft.Load().View, v)
 	a.commits.Lead(term)
 
 	if old := a.raft.Load(); old.Term == v.Term && old.Leader == v.Leader {

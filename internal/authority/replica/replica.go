@@ -136,7 +136,7 @@ func Start(cfg Config) (*Replica, error) {
 		r.fail(err)
 		return nil, err
 	}
-	r.inquiry.proven = make(chan struct{})
+	r.inquiry.proven = wake.NewBell()
 	r.inquiry.unproven.Store(true)
 
 	var err error
@@ -192,7 +192,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(r.eraseLogs)
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
 	r.memory.keep(&r.cfg, r.node)
-	r.tasks.Go(r.awaitProof)
+	r.tasks.Go(r.followProofs)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.keepBars()

@@ -43,6 +43,8 @@ func (r *Replica) viewReplayed(f func(*state.Machine) error) (uint64, error) {
 	switch {
 	case r.machine == nil:
 		return 0, r.unavailable("has no data yet, and is waiting to copy it from the leader")
+	case r.index < r.replayed.Load() && r.raft.Load().Unreadable != "":
+		return 0, r.unavailable("cannot replay its log, since " + r.raft.Load().Unreadable)
 	case r.index < r.replayed.Load():
 		return 0, r.unavailable("is still replaying its log")
 	}

@@ -45,6 +45,8 @@ func (a asked) vouch(stamp uint64, options *pb.VouchOptions) error {
 	wanted := a.recoveryFor(options, others)
 	if err := a.checkNeeded(others); err != nil {
 		return err
+	} else if err := a.checkTokens(wanted); err != nil {
+		return err
 	} else if err := a.giveVouch(stamp, wanted, others); err != nil {
 		return err
 	}
@@ -108,6 +110,18 @@ func (a asked) checkNeeded(others []keyCheck) error {
 			"start a majority, on empty folders if their disks are gone, and vouch again", answers, voters))
 	}
 	return nil
+}
+
+// checkTokens fails if only a clock would put the new tokens above the lost ones. Servers that cannot tell the longest lease
+// cannot tell the highest floor of tokens either, since they keep the two together.
+func (a asked) checkTokens(wanted *pb.Recovery) error {
+	s := a.raft.Load()
+	hasNoEffect := s.Leader != 0 && s.Sure && !a.inquiry.followsReboot()
+	if wanted.GetAbove() != 0 || wanted.GetKnownLeaseMs() < anyLease.GetKnownLeaseMs() || hasNoEffect {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID, "a server is down, has rebooted or has halted, so nothing proves how high the lost tokens were: "+
+		"give the vouch --above with the highest token that your workers or databases have seen, or with 1 if nothing outside Driftproof keeps tokens")
 }
 
 // giveVouch refuses options that differ from those of another server's vouch. But it lets a server's own be replaced, so that a mistake can be corrected.

@@ -116,6 +116,7 @@ type Log struct {
 	// Guarded by mu.
 	state          State
 	writes         uint64
+	run            uint64 // see BeginRun
 	terms          terms
 	places         []place                // of the entries after terms.base
 	damaged        bool                   // false only if no place is missing
@@ -145,6 +146,14 @@ func (l *Log) Mark() Mark {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return Mark{l.state.Run, l.writes}
+}
+
+// BeginRun has all later writes carry a State.Run, also those that the log makes for itself. Otherwise these could bring
+// an old copy of the log to the Mark that an earlier run had reached.
+func (l *Log) BeginRun(run uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.run = run
 }
 
 // Err returns why the log takes no more writes, or nil.

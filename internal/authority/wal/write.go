@@ -108,7 +108,9 @@ func (l *Log) Compact(through uint64) {
 func (l *Log) summary() summary {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return summary{state: l.state, terms: l.terms}
+	s := summary{state: l.state, terms: l.terms}
+	s.state.Run = cmp.Or(l.run, s.state.Run)
+	return s
 }
 
 // commit is write, in a new segment if this one is full.

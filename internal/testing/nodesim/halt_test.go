@@ -27,6 +27,14 @@ func (l *leaderWatch) Write(line []byte) (int, error) {
 	return l.Writer.Write(line)
 }
 
+func (w *world) watchLeaders() *leaderWatch {
+	w.story.Lock()
+	defer w.story.Unlock()
+	watch := &leaderWatch{Writer: w.story.out}
+	w.story.out = watch
+	return watch
+}
+
 func TestTheNextLeaderTakesUpAnUnfinishedInquiry(t *testing.T) {
 	tellOfAHalt(t, func(w *world, firstLeader *node) {
 		servers := w.cluster.serversNow()
@@ -83,10 +91,7 @@ func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 		for _, n := range servers {
 			heals = append(heals, w.sever(n.host, nodes...))
 		}
-		w.story.Lock()
-		watch := &leaderWatch{Writer: w.story.out}
-		w.story.out = watch
-		w.story.Unlock()
+		watch := w.watchLeaders()
 		w.locked(func() {
 			h.p.kill(true)
 			for _, n := range w.cluster.nodes[:len(servers)+1] { // the gateway too

@@ -24,9 +24,13 @@ func (w *world) awaitStatus(words string) {
 
 // imageServers copies the servers' disks. putBack reboots them from the copies, and needs world.mu.
 func (w *world) imageServers(withRecords bool) (putBack func()) {
+	return w.imageOf(w.cluster.serversNow(), withRecords)
+}
+
+func (w *world) imageOf(servers []*node, withRecords bool) (putBack func()) {
 	var steps []func()
 	w.locked(func() {
-		for _, n := range w.cluster.servers() {
+		for _, n := range servers {
 			data, record := n.data.Clone(), n.record.Clone()
 			steps = append(steps, func() {
 				n.kill(true)
@@ -188,6 +192,76 @@ func TestOnlyANodeThatIsSlowToAnswerKnowsThatAllDisksWentBack(t *testing.T) {
 		w.sleep(15 * time.Second)
 		heal()
 		w.awaitStatus(halted)
+	})
+}
+
+// One server misses the last commits, and keeps its witness. It has the freshest log once the others have gone back.
+func tellOfALeaderThatDidNotReboot(t *testing.T, isolate func(w *world, n *node) (end func()), whoKnows func(w *world, d dice) (late func() (end func()))) {
+	tellWith(t, func(s *setup) { s.Servers = 3 }, func(w *world, d dice) {
+		late := whoKnows(w, d)
+		stays, servers := w.leader(), w.cluster.serversNow()
+		others := slices.DeleteFunc(slices.Clone(servers), func(n *node) bool { return n == stays })
+		putBack := w.imageOf(others, true)
+		w.must(w.putPool("kept"), "making a pool")
+		rejoin := isolate(w, stays)
+		w.sleep(2 * time.Second)
+		w.must(w.cluster.connectTo(others[0]).Admin().PutPool(context.Background(), driftproof.Pool{Name: "lost", Shards: 1}), "making a pool")
+		w.sleep(3 * time.Second)
+		end := late()
+		watch := w.watchLeaders()
+		w.locked(putBack)
+		rejoin()
+		w.within("the election of the server that did not reboot", func() {
+			for elected := uint64(0); elected != stays.id && !strings.Contains(w.cluster.lastStatus(), halted); w.sleep(100 * time.Millisecond) {
+				if elected = uint64(watch.leader.Swap(0)); elected != 0 && elected != stays.id {
+					w.sleep(50 * time.Millisecond) // so that the logs are equal again
+					start := stopProcess(w, servers[elected-1])
+					w.sleep(time.Second)
+					start()
+				}
+			}
+		})
+		w.expectNoCommit()
+		end()
+		w.awaitStatus(halted)
+	})
+}
+
+func stopProcess(w *world, n *node) (start func()) {
+	w.locked(func() { n.keptDown = true; n.kill(false) })
+	return func() { w.locked(func() { n.keptDown = false }) }
+}
+
+func cutFromServers(w *world, n *node) (heal func()) {
+	var hosts []*host
+	for _, other := range w.cluster.serversNow() {
+		if other != n {
+			hosts = append(hosts, other.host)
+		}
+	}
+	return w.cutBothWays(n.host, hosts)
+}
+
+func aLateSet(w *world, d dice) func() func() {
+	nodes := w.withAnIdleSet(d)
+	return func() func() {
+		var start func()
+		w.locked(func() { w.powerOff(w.gateway()); start = w.powerOff(nodes...) })
+		return func() { w.sleep(20 * time.Second); start() }
+	}
+}
+
+func TestALeaderThatOnlyRestartedWaitsForTheSetsIfItsVotersRebooted(t *testing.T) {
+	tellOfALeaderThatDidNotReboot(t, stopProcess, aLateSet)
+}
+
+func TestALeaderThatWasOnlyCutOffWaitsForTheSetsIfItsVotersRebooted(t *testing.T) {
+	tellOfALeaderThatDidNotReboot(t, cutFromServers, aLateSet)
+}
+
+func TestALeaderThatWasOnlyCutOffAsksAGatewayThatKeptItsLink(t *testing.T) {
+	tellOfALeaderThatDidNotReboot(t, cutFromServers, func(*world, dice) func() func() {
+		return func() func() { return func() {} }
 	})
 }
 

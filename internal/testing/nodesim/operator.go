@@ -95,8 +95,8 @@ func (o operator) transfer() {
 		driftproof.ErrRefused, driftproof.ErrNotFound, driftproof.ErrInvalid)
 }
 
-// keepAll is for a vouch that loses no revoke and no change of a rule.
-var keepAll = driftproof.VouchOptions{KeepAllKeys: true, KeepRetention: true}
+// keepAll is for a vouch that loses no revoke and no change of a rule. Its operator knows no token, so the servers must get them right.
+var keepAll = driftproof.VouchOptions{Above: 1, KeepAllKeys: true, KeepRetention: true}
 
 // knowingVouch is keepAll from an operator who knows the workers' leases.
 func (w *world) knowingVouch() driftproof.VouchOptions { return w.vouchFor(w.longestKnownLease()) }

@@ -31,7 +31,7 @@ func correctVouches(t *testing.T, restarts bool) {
 		w.sleep(time.Second)
 		d.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 		early, last := servers[:len(servers)/2], servers[len(servers)/2]
-		wrong, right := driftproof.VouchOptions{Above: 1 << 52, KeepRetention: true}, driftproof.VouchOptions{LongestLease: new(time.Duration)}
+		wrong, right := driftproof.VouchOptions{Above: 1 << 52, KeepRetention: true}, driftproof.VouchOptions{Above: 1, LongestLease: new(time.Duration)}
 		for _, n := range early {
 			w.must(w.vouch(n, wrong), "the first vouch")
 		}
@@ -52,7 +52,7 @@ func correctVouches(t *testing.T, restarts bool) {
 		w.must(w.vouch(last, right), "the last vouch")
 		token := w.nextHolder(time.Minute, 1).Token()
 		w.assert(token < wrong.Above, "the token %d shows that a corrected option counted", token)
-		w.assert(errors.Is(w.vouch(last, driftproof.VouchOptions{}), driftproof.ErrRefused), "other options were taken after the recovery")
+		w.assert(errors.Is(w.vouch(last, driftproof.VouchOptions{Above: 1}), driftproof.ErrRefused), "other options were taken after the recovery")
 	})
 }
 
@@ -118,6 +118,46 @@ func TestARecoveryWaitsForALeaseThatNoServerRemembers(t *testing.T) {
 	})
 }
 
+func TestAVouchNeedsATokenUnlessEveryServerAnswersWithItsWitness(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 3, 0 }, func(w *world, _ dice) {
+		servers, noToken := w.cluster.serversNow(), driftproof.VouchOptions{KeepAllKeys: true, LongestLease: new(time.Duration)}
+		refused := func(when string) {
+			w.sleep(time.Second)
+			err := w.vouch(servers[0], noToken)
+			w.assert(errors.Is(err, driftproof.ErrInvalid) && strings.Contains(err.Error(), "--above"), "%s, a vouch with no token gave %v", when, err)
+		}
+		w.sleep(time.Second)
+		var old []*drive
+		w.locked(func() {
+			for _, n := range servers {
+				old = append(old, &drive{Mem: n.data.Clone()})
+			}
+		})
+		w.must(w.putPool("lost"), "making a pool")
+		w.must(w.putPool("lost-too"), "making a pool")
+		start := stopProcess(w, servers[2])
+		w.locked(func() {
+			for i, n := range servers {
+				n.kill(false)
+				n.data = old[i]
+			}
+		})
+		refused("with a server down")
+		start()
+		w.sleep(time.Second)
+		for _, n := range servers {
+			w.must(w.vouch(n, noToken), "a vouch beside all the witnesses")
+		}
+		w.leader()
+
+		putBack := w.imageServers(false)
+		w.must(w.putPool("lost"), "making a pool")
+		w.must(w.putPool("lost-too"), "making a pool")
+		w.locked(putBack)
+		refused("after a reboot")
+	})
+}
+
 func TestTheWitnessesKeepTokensRisingIfTheRecordsAndTheClocksGoBack(t *testing.T) {
 	tellWith(t, func(s *setup) { s.Gateways = 0 }, func(w *world, _ dice) {
 		servers := w.cluster.serversNow()
@@ -130,7 +170,7 @@ func TestTheWitnessesKeepTokensRisingIfTheRecordsAndTheClocksGoBack(t *testing.T
 				w.locked(func() { n.wallError = -time.Duration(i) * time.Hour })
 			}
 			for _, n := range servers {
-				w.must(w.vouch(n, driftproof.VouchOptions{LongestLease: new(time.Duration)}), "a vouch")
+				w.must(w.vouch(n, driftproof.VouchOptions{Above: 1, LongestLease: new(time.Duration)}), "a vouch")
 			}
 			c := w.cluster.connectTo(w.leader())
 			l, err := c.Acquire(context.Background(), "fenced")

@@ -93,7 +93,7 @@ func TestAGatewayThatHasSeenMoreHaltsTheCluster(t *testing.T) {
 		status, err := admin.Status(deadline(t))
 		return errors.Join(err, contains(fmt.Sprint(status.Health, status.Reasons), "down", "the gateway "+c.Gateways[0].Door+" has seen a commit"))
 	})
-	succeeds(t, command(c.env(), "member", "vouch", "1", "--accept-risk", "--longest-lease", "0s", "--addr", c.Gateways[0].Door, "--no-discovery"))
+	succeeds(t, command(c.env(), "member", "vouch", "1", "--accept-risk", "--above", "1", "--longest-lease", "0s", "--addr", c.Gateways[0].Door, "--no-discovery"))
 	next, err := client.Acquire(deadline(t), "s")
 	if check(t, err); !errors.Is(lease.Err(), driftproof.ErrLost) || next.Token() <= lease.Token() {
 		t.Errorf("token %d came after token %d, whose lease has the error %v", next.Token(), lease.Token(), lease.Err())

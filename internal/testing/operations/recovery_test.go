@@ -39,7 +39,7 @@ func (c cluster) vouch(flags ...string) {
 	c.t.Helper()
 	for _, id := range []string{"1", "2"} {
 		eventually(c.t, func() error {
-			if out, err := c.command(append([]string{"member", "vouch", id, "--accept-risk"}, flags...)...).CombinedOutput(); err != nil {
+			if out, err := c.command(append([]string{"member", "vouch", id, "--accept-risk", "--above", "1"}, flags...)...).CombinedOutput(); err != nil {
 				return fmt.Errorf("%w: %s", err, out)
 			}
 			return nil
@@ -58,10 +58,10 @@ func TestARecoveryRevivesNoKeyAndNoRule(t *testing.T) {
 	succeeds(t, c.command("key", "revoke", fmt.Sprint(revoked)))
 	goBack(c.Servers...)
 	eventually(t, func() error {
-		out, _ := c.command("member", "vouch", "1", "--accept-risk", "--keep-keys", "9").CombinedOutput()
+		out, _ := c.command("member", "vouch", "1", "--accept-risk", "--above", "1", "--keep-keys", "9").CombinedOutput()
 		return contains(string(out), "key 9 cannot be kept")
 	})
-	succeeds(t, c.command("member", "vouch", "1", "--accept-risk", "--keep-keys", "all", "--retention", "keep")) // a mistake, which is corrected in time
+	succeeds(t, c.command("member", "vouch", "1", "--accept-risk", "--above", "1", "--keep-keys", "all", "--retention", "keep")) // a mistake, which is corrected in time
 	c.vouch("--keep-keys", fmt.Sprint(kept), "--longest-lease", "1h")
 	eventually(t, func() error {
 		out, _ := c.command("status").CombinedOutput()
@@ -69,8 +69,8 @@ func TestARecoveryRevivesNoKeyAndNoRule(t *testing.T) {
 	})
 	succeeds(t, c.command("reopen", "--longest-lease", "0s"))
 	c.healthy()
-	fails(t, c.command("member", "vouch", "3", "--accept-risk", "--retention", "keep"), "too late")
-	succeeds(t, c.command("member", "vouch", "3", "--accept-risk", "--keep-keys", fmt.Sprint(kept), "--longest-lease", "1h"))
+	fails(t, c.command("member", "vouch", "3", "--accept-risk", "--above", "1", "--retention", "keep"), "too late")
+	succeeds(t, c.command("member", "vouch", "3", "--accept-risk", "--above", "1", "--keep-keys", fmt.Sprint(kept), "--longest-lease", "1h"))
 
 	config := c.config()
 	config.Key = secret

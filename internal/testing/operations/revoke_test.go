@@ -146,7 +146,7 @@ func TestAKeyThatAVouchHasLostGetsNoOtherKeysRights(t *testing.T) {
 		}
 		var said []string
 		for _, id := range []string{"3", "1", "2"} {
-			out, _ := c.command("member", "vouch", id, "--accept-risk", "--timeout", "2s").CombinedOutput()
+			out, _ := c.command("member", "vouch", id, "--accept-risk", "--above", "1", "--timeout", "2s").CombinedOutput()
 			said = append(said, string(out))
 		}
 		return errors.New(strings.Join(said, ""))
