@@ -209,7 +209,7 @@ func (k *stateKeeper) save(ctx context.Context, store *Lease, at Seq) error {
 	}
 	for i, part := range parts {
 		cursor := store.Cursor()
-		if i == len(parts)-1 || !k.exists { // a rule spares only the snapshot that the cursor names, and what follows it
+		if i == len(parts)-1 || !k.exists || len(cursor) == 0 { // a rule spares only the snapshot that the cursor names, and what follows it
 			cursor = fmt.Appendf(nil, snapshotCursor, first, first+Seq(len(parts)-1), at, k.suffix)
 		}
 		if err := store.Send(ctx, cursor, part); err != nil {

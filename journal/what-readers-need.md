@@ -44,7 +44,18 @@ A restore of an older backup drops them unasked. A forger whose revoked key the 
 
 ## Costs
 
-An unforced trim costs a query, and a rule costs a sweep of the streams that have unread events.
+These are from four cores of a busy machine, and the rows of commands are from one server.
+
+| What | Before | After |
+| --- | --- | --- |
+| Apply of an append with a cursor, 1,000 shards, five runs | 39 to 67 ns | 49 to 86 ns |
+| The same with two million shards, three runs | 76 to 158 ns | 116 to 142 ns |
+| A trim, mean of 200, forced and not | 3.3 ms | 3.6 ms |
+| A rule's guard beside a group that has read none of 100 streams | Not measured | 1 ms by age, and 2.5 ms by size |
+| The same with a million streams | Not measured | 0.4 s by age, and 1.8 s by size |
+
+A size limit's guard reads the indexes of all the history that those streams have, so with a large archive it can outlast the command's timeout.
+We had hoped to end with less code. The list, the dry sweep and the door's guard made it about 460 lines more.
 
 ## What it does not cover
 

@@ -43,7 +43,7 @@ func run(t *testing.T, cluster *driftprooftest.Cluster, argv []string, env ...st
 	return string(out)
 }
 
-// rewindBeforeASnapshot sets StateIT's case up, since the Java client has no admin's calls.
+// rewindBeforeASnapshot sets StateIT's cases up, since the Java client has no admin's calls.
 func rewindBeforeASnapshot(t *testing.T, c *driftproof.Client) {
 	ctx := t.Context()
 	must(t, c.Admin().PutInbox(ctx, driftproof.Inbox{Name: "trimmed", Partitions: 1}))
@@ -56,6 +56,19 @@ func rewindBeforeASnapshot(t *testing.T, c *driftproof.Client) {
 	store, err := c.Acquire(ctx, "kept-state/rewound/0")
 	must(t, err)
 	_, err = store.Append([]byte("1 1 5"+inbox.SuffixOf("trimmed")), []byte("the state"))
+	must(t, errors.Join(err, store.Release(ctx)))
+
+	must(t, c.Admin().PutInbox(ctx, driftproof.Inbox{Name: "whole", Partitions: 1}))
+	p, err = c.NewProducer(ctx, "whole", driftproof.ProducerOptions{})
+	must(t, err)
+	must(t, p.Publish(ctx, make([]driftproof.Message, 5)...))
+	for _, pool := range []string{"ahead", "joined"} {
+		must(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: 1, Partitions: 1}))
+		must(t, c.Admin().Seek(ctx, pool+"/block/0", driftproof.SeekOptions{Cursor: []byte("2" + inbox.SuffixOf("whole"))}))
+	}
+	store, err = c.Acquire(ctx, "kept-state/ahead/0")
+	must(t, err)
+	_, err = store.Append([]byte("1 1 5"+inbox.SuffixOf("whole")), []byte("the state"))
 	must(t, errors.Join(err, store.Release(ctx)))
 }
 

@@ -22,4 +22,4 @@ A block's first grant writes one more snapshot. Clients of 0.7 keep the fault.
 
 ## Test
 
-`TestAStateCountsBeforeItsFirstReplay` and `TestNoReaderIsPassedUnlessACommandIsForced` in `internal/testing/nodesim`.
+`TestAStateCountsBeforeItsFirstReplay` and `TestNoReaderIsPassedUnlessACommandIsForced` in `internal/testing/nodesim`. Java's `StateIT` has `aNewStateIsStoredBeforeItsReplay`.

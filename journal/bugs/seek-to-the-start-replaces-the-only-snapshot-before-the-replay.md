@@ -22,4 +22,4 @@ Until the block has passed its snapshot, each new holder replays from the start.
 
 ## Test
 
-`TestASnapshotAheadOfItsCursorIsKeptAndSoIsItsPartition` in `internal/testing/nodesim`.
+`TestASnapshotAheadOfItsCursorIsKeptAndSoIsItsPartition` in `internal/testing/nodesim`. Java's `StateIT` has `aSnapshotIsReplacedOnlyByALaterOne`.

@@ -210,12 +210,13 @@ final class StateKeeper {
     long first = store.next();
     int parts = Math.max((int) ((data.length + PART_BYTES - 1L) / PART_BYTES), 1);
     Cursor whole = Cursor.of(first + " " + (first + parts - 1) + " " + last + suffix);
+    boolean alone = !exists || store.cursor().isEmpty();
     for (int part = 0; part < parts; part++) {
       int end = (int) Math.min(data.length, (part + 1L) * PART_BYTES);
       // A rule spares only the snapshot that the cursor names, and what follows it.
       store.send(
           Message.of(Arrays.copyOfRange(data, part * PART_BYTES, end)),
-          part == parts - 1 || !exists ? whole : store.cursor());
+          part == parts - 1 || alone ? whole : store.cursor());
     }
     store.flush();
     exists = true;

@@ -86,6 +86,39 @@ class StateIT extends Live {
     assertTrue(refusal.contains("--cursor 5`"), refusal);
   }
 
+  /**
+   * Returns the cursor of the snapshots of a pool that is at event 2 of 5, once it meets event 4.
+   */
+  private String snapshotAfterReplay(String pool) throws InterruptedException {
+    BlockingQueue<Tally> stopped = new LinkedBlockingQueue<>();
+    Worker worker =
+        client.workBlocks(
+            pool,
+            block -> {
+              Tally tally = new Tally(4);
+              try {
+                block.readInbox("whole", "kept-state", tally);
+              } catch (IllegalStateException meant) {
+                stopped.add(tally);
+                block.awaitDraining();
+              }
+            });
+    assertEquals(3, stopped.take().total);
+    worker.close();
+    return client.describe("kept-state/" + pool + "/0").cursor().coded.toStringUtf8();
+  }
+
+  @Test
+  void aSnapshotIsReplacedOnlyByALaterOne() throws Exception {
+    assertEquals("1 1 5", snapshotAfterReplay("ahead").substring(0, 5));
+  }
+
+  /** That takes the parts 1 and 2, so those from after the replay are 3 and 4. */
+  @Test
+  void aNewStateIsStoredBeforeItsReplay() throws Exception {
+    assertEquals("3 4 2", snapshotAfterReplay("joined").substring(0, 5));
+  }
+
   @Test
   void aStateCountsEachEventOnceThroughTakeovers() throws Exception {
     Producer producer = client.producer("counting");
