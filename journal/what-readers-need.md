@@ -55,7 +55,7 @@ These are from four cores of a busy machine, and the rows of commands are from o
 | The same with a million streams | Not measured | 0.4 s by age, and 1.8 s by size |
 
 A size limit's guard reads the indexes of all the history that those streams have, so with a large archive it can outlast the command's timeout.
-We had hoped to end with less code. The list, the dry sweep and the door's guard made it about 460 lines more.
+We had hoped to end with less code. The list, the dry sweep and the door's guard made it about 500 lines more.
 
 ## What it does not cover
 

@@ -207,7 +207,8 @@ func (c *Controller) Awaited() (notes []query.Note) {
 		text := fmt.Sprintf("Retention waits for %v, which is further behind than the age limit", r)
 		if r.Kind == query.NoPool {
 			text = fmt.Sprintf("Retention waits for %v. If none will, set its rule again with --strict", r)
-		} else if r.Kind == query.AStray {
+		}
+		if r.Kind == query.AStray {
 			text += ". It needs every partition, since its name does not end in a slash and its block's index"
 		}
 		notes = append(notes, query.Note{Name: r.Name, Text: text})
