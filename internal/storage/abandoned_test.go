@@ -147,3 +147,18 @@ func TestANewNodeSharesItsRunsThoughItRestartsBeforeItsFirstRoundAndIsCut(t *tes
 		}
 	}
 }
+
+func TestAnErasureDeletesAnIndexThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	n, _, _ := withArchivedRuns(t)
+	index := n.runs()[0]
+	held, err := disk.ReadFile(n.fs, path.Join(catalog.Dir, index.File()))
+	must(t, err)
+	index.Digest++ // as that of a lost history
+	must(t, n.fs.MkdirAll(catalog.AbandonedDir))
+	must(t, disk.WriteFile(n.fs, path.Join(catalog.AbandonedDir, index.File()), held))
+	n.beginErasure()
+	if n.eraseDisk(); !index.Archived || len(n.setAside()) > 0 {
+		t.Errorf("of %v, the erasure has left %v", index, n.setAside())
+	}
+}

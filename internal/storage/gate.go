@@ -158,10 +158,11 @@ func (s *set) sweepRuns(index uint64) error {
 }
 
 // removeReplaced deletes, for an erasure, the runs that were set aside only because those in their place could not be read then.
+// Any index that was set aside goes too. It has the hashes of subjects, and no event.
 func (s *set) removeReplaced(ctx context.Context, index uint64) error {
 	aside, err := s.catalog.Abandoned()
 	for _, r := range aside {
-		if err == nil && s.isReplaced(ctx, r) {
+		if err == nil && (r.Archived || s.isReplaced(ctx, r)) {
 			if err = s.allowErasure(index); err == nil {
 				err = s.catalog.RemoveAbandoned(r)
 			}
