@@ -147,7 +147,6 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 		a.out.printf("The old cluster's archive is the subfolder %s. The new one has no archive until you give it the setting or run `driftproof archive attach`, "+
 			"and none of its erasures reaches that subfolder.\n", strings.Join(folders, " and "))
 	}
-	a.out.printf("A restore brings back the events that were trimmed or erased after the backup, so repeat those commands.\n")
 	if err := c.decideRules(a, b); err != nil || c.Check {
 		return err
 	}
@@ -165,6 +164,7 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	if b.State.OpensIn() > 0 {
 		a.out.printf("The new cluster opens no session in its first %v, until every lease of the old one has run out. `driftproof reopen` shortens that.\n", b.State.OpensIn().Round(time.Second))
 	}
+	a.out.printf("A restore brings back the events that were trimmed or erased after the backup, so repeat those commands.\n")
 	b.State.RevokeKeysExcept(kept)
 	switch {
 	case len(c.Server) > 0:
