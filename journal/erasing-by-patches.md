@@ -37,6 +37,7 @@ It is checked against the old run as a merge is, but for the unchanged blocks, w
 The store works out its own from the bytes that it has joined. The node never tells it the expected one, which a store might just repeat. It never counts where a copy on a disk would go for it, nor in the scrub.
 What is given up is noticing rot in the minute between the two checks, which is like rot a minute later. `models/patch.pml` has three rules that lose events: trusting the copy, telling the checksum, and writing over an object.
 The last relied on the store's conditional writes, [until Ceph was seen to ignore them](bugs/deposed-leaders-patch-replaces-a-sound-object-on-ceph.md).
+A patch that rots after its commit loses nothing. In a trial on Ceph the old object stayed and the erasure waited, until `set accept-loss` took all 900 events from it.
 
 **Followers evict the new indexes once the leader has written their copies.** No node but the leader knows a run to be clean, so the others kept every new index until the end: 275 GB at 30 days, and 3.4 TB at a year. Rewrites had that fault too.
 

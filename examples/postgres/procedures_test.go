@@ -255,7 +255,7 @@ func TestTheManualsWaysToMoreSharesAndToNewTables(t *testing.T) {
 	s.awaitOnce(len(s.streams))
 	stop()
 
-	s.sh(samples(t, "guide/consumer-groups.md", "Rebuilding the tables")[0])
+	s.sh(strings.Replace(samples(t, "guide/consumer-groups.md", "Rebuilding the tables")[0], "delete billing", "delete billing2", 1))
 	defer s.consume("billing3")()
 	s.awaitOnce(len(s.streams))
 }

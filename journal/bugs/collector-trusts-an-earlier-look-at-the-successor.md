@@ -22,6 +22,8 @@ The collector goes through the names in order, so the parts go right after their
 
 The short story then had no such failure in 948 runs, of which 763 put the archive back just after a deletion, if one came within 3 s.
 
+Seed 89 was run 12 more times for release 0.8.0, on crowded cores and with the output kept, and passed each time. So that it had this cause remains an inference from the same message.
+
 An object can still be lost while the request to delete its predecessor is on its way. That is the same as losing it just afterward, and no store lets a deletion depend on another object.
 
 ## Wrong guesses
