@@ -18,7 +18,12 @@ At the end of that page, the server reports each stream that has been trimmed pa
 
 ## Cost
 
-In a cluster with several sets, the first page of a lookup that finds events takes one more round trip to the leader.
+In a cluster with several sets, the first page of a lookup that finds events takes one more round trip to the leader. On one shared machine, three alternating runs gave these medians of 500 lookups:
+
+| Events found | Before | After |
+| --- | --- | --- |
+| 3 | 0.83 to 0.98 ms | 0.54 to 1.01 ms |
+| 2,000 | 1.50 to 1.74 ms | 1.78 to 1.98 ms |
 
 ## Test
 
