@@ -66,7 +66,9 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 	toPipe.exits(1)
 
 	for _, id := range []string{"1", "2"} {
-		eventually(t, "a vouch", func() bool { return v.succeeds("member", "vouch", id, "--accept-risk", "--above", "1", "--longest-lease", "0s") })
+		eventually(t, "a vouch", func() bool {
+			return v.succeeds("member", "vouch", id, "--accept-risk", "--above", "1", "--longest-lease", "0s")
+		})
 	}
 	v.healthy()
 	if first := must(v.client.Describe(v.Context(), "kept/0")).First; first != 3 {
