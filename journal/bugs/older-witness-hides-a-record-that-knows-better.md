@@ -14,12 +14,12 @@ The servers ran for a while with another witness folder, and then started in the
 
 ## Fix
 
-The record is always weighed. If it is of another run than the witness and knows more, the witness only counts against the disk: it neither makes it trusted nor ends a loss. A record that cannot be read stops the start. See [the decision](../weighing-all-evidence.md).
+The record is always weighed. If it is of another run than the witness and knows more, the witness only counts against the disk: it neither makes it trusted nor ends a loss. The same holds if the record is so damaged that it names no run. One that cannot be read stops the start. See [the decision](../weighing-all-evidence.md).
 
 ## Cost
 
-A server with its witness no longer starts while its record cannot be read.
+A server with its witness no longer starts while its record cannot be read, and is unsure if its record is garbled.
 
 ## Test
 
-`TestAnOlderWitnessHidesNoRecord` and `TestEveryFolderWitnessAndRecord` in `internal/authority/consensus`.
+`TestAnOlderWitnessHidesNoRecord`, `TestAnOlderWitnessExcusesNoGarbledRecord` and `TestEveryFolderWitnessAndRecord` in `internal/authority/consensus`.

@@ -18,7 +18,7 @@ The copy says when slots follow, and from version 8 each sector of a slot has a 
 
 ## Cost
 
-A slot is copied and summed once more, and the second slot after each copy writes one more byte. There is no further sync. A lone server or a majority whose records are damaged needs a vouch after a reboot.
+A slot is copied and summed once more, and the second slot after each copy writes one more byte. There is no further sync. On tmpfs, three runs took 1.5 to 1.8 µs for a slot of 200 bytes before and 1.7 to 1.8 µs after, and 15 to 17 µs against 23 to 26 µs for one of 100 kB. A lone server or a majority whose records are damaged needs a vouch after a reboot.
 
 ## Test
 

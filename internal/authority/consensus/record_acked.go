@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
@@ -177,7 +178,7 @@ func (a *ackedFile) close(log *witnessRecord) {
 }
 
 // readAcked returns the copy of the witness, or nil if there is no sound one. That of a halted server is zero. It also returns any later write.
-// If the slots are damaged, it returns what is sound together with wire.ErrGarbled.
+// If the file is damaged, it returns what is sound together with wire.ErrGarbled.
 func readAcked(folder disk.FS) (*witnessRecord, *redo, error) {
 	b, err := disk.ReadFile(folder, ackedName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -186,8 +187,10 @@ func readAcked(folder disk.FS) (*witnessRecord, *redo, error) {
 		return nil, nil, err
 	}
 	copied := parseWitness(b)
-	if copied == nil {
+	if len(b) == 0 { // a run has ended before its first write
 		return nil, nil, nil
+	} else if copied == nil {
+		return nil, nil, wire.ErrGarbled
 	}
 	later, err := latestRedo(b, copied)
 	return copied, later, err

@@ -83,6 +83,22 @@ func TestAnOlderWitnessHidesNoRecord(t *testing.T) {
 	}
 }
 
+func TestAnOlderWitnessExcusesNoGarbledRecord(t *testing.T) {
+	w := recordingWorld(t, 1)
+	s := w.leader()
+	s.kill()
+	old, witness := w.images(), s.witness
+	s.witness = disk.NewMem(w.rand)
+	s.start()
+	w.settle()
+	s.kill()
+	w.must(s.record.(*disk.Mem).Corrupt(ackedName, 1, 4))
+	s.witness = witness
+	each(w.all(), old, (*server).start)
+	w.expectNoLeader(3 * time.Second)
+	s.expectProblem("its record is damaged")
+}
+
 // The record is put back to stand for one that failed in the last write of the run before.
 func TestARestartedServerAcknowledgesNothingThatItsRecordLacks(t *testing.T) {
 	w := recordingWorld(t, 2)

@@ -100,13 +100,13 @@ func (e evidence) judge() verdict {
 
 func (e evidence) onlyFounded() bool { return e.mark.Run == 0 && e.mark.Writes > 0 }
 
-// recordKnowsMore reports whether the server has gone on without its witness. Within one run the witness is written first,
+// recordKnowsMore reports whether the server may have gone on without its witness. Within one run the witness is written first,
 // and so has the last word: a write that only the record has was never acknowledged.
 func (e evidence) recordKnowsMore() bool {
 	w, r := e.witness, e.record
 	switch a := r.acked; {
 	case a == nil:
-		return r.members.GetIndex() > max(w.last.index, e.log.last().index)
+		return r.damaged || r.members.GetIndex() > max(w.last.index, e.log.last().index)
 	case a.Run == w.Run, a.Run == 0, a.epoch.isLeftBy(e.epochs):
 		return false
 	default:
@@ -118,7 +118,7 @@ func (e evidence) recordKnowsMore() bool {
 func (v *verdict) outdateWitness() {
 	v.witness, v.unwitnessed, v.witnessed, v.lastAcked = forgetWitness, true, extent{}, position{}
 	if !v.state.Lost {
-		v.doubt = "it has run with another witness since it had this one"
+		v.doubt = "its record does not agree with its witness"
 	}
 }
 
@@ -180,7 +180,7 @@ func (v *verdict) weighRecord(e evidence) {
 	}
 	v.unrecorded = (r.acked == nil || r.damaged) && !v.state.Lost && last.term > foundingTerm
 	if v.unrecorded && r.damaged {
-		v.doubt = "its witness is gone, and its record is damaged"
+		v.doubt = "its record is damaged, and no witness is known to be current"
 	} else if v.unrecorded {
 		v.doubt = "its witness and its record are both gone, as on a new machine with a copy of the data folder"
 	}
