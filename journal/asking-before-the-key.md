@@ -34,8 +34,8 @@ A client needs the answers of most of its addresses, or three, as before. Two th
 - **Only a refused connection shows that no door is there.** Without that exception, a cluster of one server and a gateway would let nobody in while the gateway is down, and the commands would fail in an outage.
   It is excused only if every other unanswered address refuses too. So two answers beside one dead and one silent address are too few, which is a known issue. We tried leaving dead addresses out of the count, and undid that:
   two revoked nodes then got the key in the same place. No rule can have both, since two thieves can say all that two sound doors would, and the client has no other input.
-- **A door that an answer lists can stand in for a silent address.** It must be another node of the same cluster, hear a leader, and not be called revoked. A lone revoked node can list only itself, or doors that name it. A thief with *two* revoked keys
-  can now pass while the sound addresses are silent for 0.5 s, where he needed two addresses before. That is the price of starting with one of two addresses, and the manual says it.
+- **Only the given addresses count.** In 0.7 a door that an answer listed could stand in for a silent address, so that a client with two addresses could start while one was silent.
+  [That gave the key to a thief](bugs/two-revoked-nodes-get-a-new-clients-key.md) with two revoked nodes' keys and one of the client's addresses.
 
 Go's rule is the pure `dial.Inquiry`, and its first connection is `dial.Race`. The simulation runs both, and its copy of them is gone.
 
@@ -58,6 +58,24 @@ yields once when a timer fires, and lets no timer count while that takes 10 ms. 
 Only Go looks at the early byte. The other three choose their first door by the bulletin, but then make their usual connections: two to their door, and a standby.
 A Go client that has no zone, and whose first door is over 1 ms away, still times the others and may move.
 
+## A running client
+
+A client hears of revocations from its door. One that has been without a door may have missed some, and [sent its key to whichever node took its next connection](bugs/client-that-was-away-sends-its-key-to-a-revoked-node.md).
+It now asks another door for a bulletin once that connection is made, which shows that the network is back, and before the key goes.
+
+| Option | Verdict |
+| --- | --- |
+| The rule of a new client | Refused. The given addresses of an old client may all be gone, and it would lose its leases beside a door that works |
+| Ask before every connection | Refused. A dead gateway's whole crowd would ask the servers for signatures just when it has to hurry |
+| **Ask only after a time with no news, two servers first and then a gateway, and go on if none answers** | Chosen. The time is 1 s with no door in Go. The others ask their door only every 30 s, so theirs is 30 s since they last did |
+| Put the latest revocations first in a notice by datagram | Not built. It only moves the limit |
+| Mark a notice that is incomplete | Not needed. A client takes any notice for incomplete that would fill the least room, which is from 14 gateways on. That also works at doors of 0.7 |
+
+After such a notice from one address, Go sends its key to no other until a door other than the one that it has dialled has given a bulletin. That has no time limit, since the client knows that there is more to hear.
+
+What is left has a sound run with the same inputs. A client that reaches only a revoked node, and gets no notice, sees what it would if that node were sound and the others down or cut off. A cluster must then keep its leases.
+A revocation within the last second, or the last 30 s in the other three, is a delay that we chose for its cost. Go counts its second from when it finds that it has no door, so a process that was paused while its door died and a node was revoked does not ask at its first dial.
+
 ## Tests
 
-`ANewClientGoesBySignedBulletins`, `NoKeyIsSentBeforeTheRevocationsAreKnown` and `ARevokedNodeGetsNoKey` in `clients/conformance`. `TestTheKeyWaitsForEnoughAnswers` and `TestANewClientMakesOneHandshake` in `dial`.
+`ANewClientGoesBySignedBulletins`, `AClientThatWasAwayAsksWhatIsRevoked`, `NoKeyIsSentBeforeTheRevocationsAreKnown` and `ARevokedNodeGetsNoKey` in `clients/conformance`. `TestTheKeyWaitsForEnoughAnswers` and `TestANewClientMakesOneHandshake` in `dial`.

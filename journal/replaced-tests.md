@@ -765,3 +765,11 @@ In an upgrade, the new release's workers start before `upgrade finish` if the ru
 | `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` and the two beside it | Stricter. The gateway is muted for 5 s, and no longer for 4 s |
 | `TestAServerThatWasReplacedUnderItsIDIsUnsure` | The replacement has a record of its own, as on another machine. With a shared one, the first process is now unsure from its start, and has no cause to warn |
 | Each test that vouches | It gives `--above 1`, which raises no token |
+
+## No door stands in for an address
+
+| Test | What became of it |
+| --- | --- |
+| Eight cases of `TestTheKeyWaitsForEnoughAnswers` | **Weaker about starting, on purpose.** They demanded a start by way of a listed door, which was [the hole](bugs/two-revoked-nodes-get-a-new-clients-key.md). Seven now demand a refusal, each beside the same case with two revoked nodes |
+| `ANewClientGoesBySignedBulletins` | It starts with one of three addresses silent, and no longer with one of two. The false bulletins now come from a given address, since no other is asked, and a second revoked node is listed in every case |
+| `TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey` | It waits for one more dial, and has a second case. It counts handshakes by their session tickets, since a check of the caller's own turns bulletins off |

@@ -23,7 +23,7 @@ func init() {
 	rule.name, rule.options = "ANewClientGoesBySignedBulletins", driftprooftest.Options{Servers: 1, Gateways: 1, Secure: true}
 	rule.check = func(w *world) {
 		theFirstHandshakeIsWithTheDoorThatIsKept(w)
-		onlyAnotherSoundNodeStandsInForAnAddress(w)
+		onlyTheGivenAddressesSayWhatIsRevoked(w)
 	}
 	rules = append(rules, rule)
 }
@@ -51,7 +51,7 @@ func theFirstHandshakeIsWithTheDoorThatIsKept(w *world) {
 	server := func() string { return w.front(w.cluster.Servers()[0], &handshakes) }
 	for name, addrs := range map[string][]string{
 		"one address": {server()}, "three addresses": {server(), server(), server()},
-		"one of two is silent": {server(), silent}, "one of two has an unknown name": {server(), unknownName},
+		"one of three is silent": {server(), server(), silent}, "one of three has an unknown name": {server(), server(), unknownName},
 	} {
 		d := w.driver(longLease, "DRIVER_DISCOVER=1", w.noNames(), "DRIFTPROOF_ADDR="+strings.Join(addrs, ","))
 		d.acquire(name)
@@ -94,45 +94,35 @@ func (w *world) signedBy(cert tls.Certificate, b bulletin.Bulletin) func(bulleti
 	}
 }
 
-// Each client has a revoked node's address, and one that says nothing. That node lists a door which must not count.
-func onlyAnotherSoundNodeStandsInForAnAddress(w *world) {
-	stolen, sound := w.certificate(9, false), w.certificate(8, false)
+// Each client has a revoked node's address, and one whose answer must not count. That node lists a second revoked one, which
+// says all that a sound door would.
+func onlyTheGivenAddressesSayWhatIsRevoked(w *world) {
+	stolen, second, sound := w.certificate(9, false), w.certificate(7, false), w.certificate(8, false)
 	w.must(w.client.Admin().RevokeCertificate(w.ctx, stolen.Leaf))
-	w.awaitRevocations(1)
+	w.must(w.client.Admin().RevokeCertificate(w.ctx, second.Leaf))
+	w.awaitRevocations(2)
 	nothingRevoked := bulletin.Bulletin{Current: true, Welcome: new(pb.Welcome)}
 	truth := bulletin.Bulletin{Current: true, Welcome: &pb.Welcome{Revocations: &pb.Revocations{Revoked: []string{security.HolderNameOf(stolen.Leaf)}}}}
 	forged, unissued := stolen, w.foreignCertificate(8)
 	forged.Certificate = sound.Certificate
-	listed := map[string]func(bulletin.Nonce) []byte{
-		"itself":                         w.signedBy(stolen, nothingRevoked),
-		"a door that hears no leader":    w.signedBy(sound, bulletin.Bulletin{Welcome: new(pb.Welcome)}),
+	others := map[string]func(bulletin.Nonce) []byte{
+		"silence":                        func(bulletin.Nonce) []byte { <-w.Context().Done(); return nil },
 		"another's certificate":          w.signedBy(forged, nothingRevoked),
 		"a certificate of another CA":    w.signedBy(unissued, nothingRevoked),
 		"an old bulletin":                func(bulletin.Nonce) []byte { return w.signedBy(sound, nothingRevoked)(bulletin.Nonce{}) },
 		"a bulletin with a line cut out": func(n bulletin.Nonce) []byte { return bytes.Split(w.signedBy(sound, truth)(n), []byte("revoked "))[0] },
 	}
-	silent := w.listen(func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
 	keys, asked := map[string]*atomic.Int64{}, map[string]*atomic.Int64{}
-	start := func(name, other string, doors ...string) {
-		thief := w.signer(stolen, keys[name], w.signedBy(stolen, bulletin.Bulletin{Current: true, Welcome: &pb.Welcome{Servers: doors}}))
-		w.driver(longLease, "DRIVER_DISCOVER=1", w.noNames(), fmt.Sprintf("DRIFTPROOF_ADDR=%s,%s", thief, other)).start(command{Op: "acquire", Shard: name})
-	}
-	counting := func(name string, cert tls.Certificate, answer func(bulletin.Nonce) []byte) string {
+	for name, answer := range others {
 		sent, count := new(atomic.Int64), new(atomic.Int64)
 		keys[name], asked[name] = sent, count
-		return w.signer(cert, sent, func(n bulletin.Nonce) []byte { count.Add(1); return answer(n) })
+		other := w.signer(unissued, sent, func(n bulletin.Nonce) []byte { count.Add(1); return answer(n) })
+		listed := []string{w.signer(second, sent, w.signedBy(second, nothingRevoked))}
+		thief := w.signer(stolen, sent, w.signedBy(stolen, bulletin.Bulletin{Current: true, Welcome: &pb.Welcome{Servers: listed, Doors: listed}}))
+		w.driver(longLease, "DRIVER_DISCOVER=1", w.noNames(), fmt.Sprintf("DRIFTPROOF_ADDR=%s,%s,%s", thief, other, unknownName)).start(command{Op: "acquire", Shard: name})
 	}
-	for name, answer := range listed {
-		start(name, silent, counting(name, stolen, answer))
-	}
-	start("a bad certificate", counting("a bad certificate", unissued, w.signedBy(unissued, nothingRevoked)))
-	start("an unknown name", unknownName, counting("an unknown name", stolen, listed["a door that hears no leader"]))
-	for name := range keys {
-		again := int64(2)
-		if name == "itself" { // its answer is good, though it does not count
-			again = 1
-		}
-		w.await("a client has asked again beside "+name, func() bool { return asked[name].Load() >= again || keys[name].Load() > 0 })
+	for name, sent := range keys {
+		w.await("a client has asked three times beside "+name, func() bool { return asked[name].Load() >= 3 || sent.Load() > 0 })
 	}
 	for name, sent := range keys {
 		w.equal("the keys that went to a revoked node beside "+name, sent.Load(), 0)

@@ -9,6 +9,7 @@ func init() {
 		rules = append(rules, rule)
 	}
 	add("NoKeyIsSentBeforeTheRevocationsAreKnown", true, noKeyIsSentBeforeTheRevocationsAreKnown)
+	add("AClientThatWasAwayAsksWhatIsRevoked", true, aClientThatWasAwayAsksWhatIsRevoked)
 	add("ABalancerWithManyDoorsServesAfterARevocation", true, aBalancerWithManyDoorsServesAfterARevocation)
 	add("EveryAddressOfANameIsAskedWhatIsRevoked", true, everyAddressOfANameIsAskedWhatIsRevoked)
 	add("AClientBeyondLoopbackSaysWhichClusterItMeans", false, aClientBeyondLoopbackSaysWhichClusterItMeans)

@@ -74,7 +74,7 @@ func (a *app) transport(config driftproof.Config) (_ *http.Transport, err error)
 		}
 	}
 	if err := a.within(func(ctx context.Context) error {
-		return access.LearnRevoked(ctx, a.clock, config.Addrs, !config.NoDiscovery)
+		return access.LearnRevoked(ctx, a.clock, config.Addrs)
 	}); err != nil {
 		return nil, err
 	}

@@ -24,9 +24,9 @@ No new connection goes to a holder that a notice has named within 30 s, until th
 | Ask for bulletins before each such dial | A dead door's whole crowd would need two signatures each, just when it has to hurry, and would wait in an outage |
 | **Suspect the names while notices keep coming** | Chosen. Whoever forges notices must go on doing so, and ends no open connection |
 
-## What is left
+## What was left
 
-Sound doors send notices only from a second after the revocation. A worker that hears only from the revoked node gets none. A notice has room for about 30 gateways, if it answers a renewal.
+Sound doors send notices only from a second after the revocation, and a notice has room for about 30 gateways if it answers a renewal. [A later fix](client-that-was-away-sends-its-key-to-a-revoked-node.md) covers both.
 
 ## Test
 

@@ -19,6 +19,8 @@ import { contextTrusting } from "./trust.js";
 import { within } from "./waiting.js";
 
 export type Service = Client<typeof Driftproof>;
+/** Brings the revocations up to date, between a link's handshake and its first request. */
+type AskAgain = (signal: AbortSignal) => Promise<void>;
 
 // HTTP/2's default of 64 KiB would make a page of events cost 16 round trips.
 const RECEIVE_WINDOW = 8 << 20;
@@ -38,12 +40,20 @@ export class Connection {
   readonly #options: SecureClientSessionOptions;
   readonly #revoked: Revoked;
   readonly #spareGapMs: () => number;
+  readonly #askAgain: AskAgain;
   /** Those that a door is closing stay until their calls end. */
   readonly #links = new Set<Link>();
   #current: Link | undefined;
 
   /** If `spareGapMs` is not 0, it is how long a handshake may last before a spare link races it. */
-  constructor(addr: string, settings: Settings, lookup = names.lookup, spareGapMs = () => 0) {
+  constructor(
+    addr: string,
+    settings: Settings,
+    lookup = names.lookup,
+    spareGapMs = () => 0,
+    askAgain: AskAgain = async () => {},
+  ) {
+    this.#askAgain = askAgain;
     this.#spareGapMs = spareGapMs;
     this.authority = new URL(`${settings.tls ? "https" : "http"}://${addr}`).origin;
     this.#revoked = settings.revoked;
@@ -74,7 +84,7 @@ export class Connection {
   }
 
   #dial(): Link {
-    const link = new Link(this.authority, this.#options, this.#revoked, () => this.#links.delete(link));
+    const link = new Link(this.authority, this.#options, this.#revoked, this.#askAgain, () => this.#links.delete(link));
     this.#links.add(link);
     return link;
   }
@@ -136,7 +146,13 @@ class Link {
   /** The end of the handshake's time, and then the look for silence. */
   #watchdog = setTimeout(() => this.destroy(), HANDSHAKE_LIMIT_MS).unref();
 
-  constructor(authority: string, options: SecureClientSessionOptions, revoked: Revoked, onClose: () => void) {
+  constructor(
+    authority: string,
+    options: SecureClientSessionOptions,
+    revoked: Revoked,
+    askAgain: AskAgain,
+    onClose: () => void,
+  ) {
     const session = connect(authority, {
       ...options,
       ...{ signal: this.#hangUp.signal }, // which goes on to the socket
@@ -153,7 +169,7 @@ class Link {
           session.setLocalWindowSize(RECEIVE_WINDOW);
           this.#watchForSilence();
         }
-        resolve();
+        askAgain(this.#hangUp.signal).then(resolve, reject);
       });
       session.on("error", reject); // once it is connected, each call learns of an error from its stream
       session.once("close", () => reject(new Error("the connection was closed")));
@@ -200,6 +216,10 @@ class Link {
     this.#count(1);
     try {
       await this.#connected;
+      if (this.#isRevoked()) {
+        this.destroy();
+        throw new Error("its certificate has been revoked");
+      }
       const stream = this.#session.request(headers, options);
       return stream.on("error", () => {}).once("close", () => this.#count(-1));
     } catch (error) {

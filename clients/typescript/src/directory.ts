@@ -7,6 +7,8 @@ export const CLUSTER_HEADER = "driftproof-cluster";
 export const FOUNDING_HEADER = "driftproof-founding";
 // A load balancer may lead to a stranger now and then.
 const REPLACED_AFTER_MS = 5000;
+// A client that reaches a door learns of revocations more often than this.
+const UNHEARD_FOR_MS = 30_000;
 
 /** What a client knows of its cluster: the id, the doors' addresses, and how to be let in. */
 export class Directory {
@@ -23,6 +25,7 @@ export class Directory {
   zones: Record<string, string> = {};
   /** Since when only strangers have answered. */
   #estrangedAt: number | undefined;
+  #learnedAt = Infinity;
 
   constructor(settings: Settings) {
     this.settings = settings;
@@ -56,6 +59,18 @@ export class Directory {
     return servers.includes(addr) || (settings.discover && gateways.length > 1 && gateways.includes(addr));
   }
 
+  /**
+   * Returns whom to ask before the key goes to an address, if the client may have missed a revocation. Servers are
+   * seldom revoked, but a client may reach only gateways.
+   */
+  doorsToAskAgain(addr: string): string[] {
+    if (!this.settings.tls || performance.now() - this.#learnedAt < UNHEARD_FOR_MS) return [];
+    const others = shuffled(this.addrs.filter((other) => other !== addr));
+    const servers = others.filter((other) => this.servers.includes(other));
+    const gateways = others.filter((other) => !servers.includes(other));
+    return [...servers.slice(0, 2), ...gateways, ...servers.slice(2)].slice(0, 3);
+  }
+
   noteOwn(addr: string): void {
     this.strangers.delete(addr);
     this.#estrangedAt = undefined;
@@ -75,6 +90,7 @@ export class Directory {
   }
 
   learn(status: ClusterStatus): void {
+    this.#learnedAt = performance.now();
     this.version = Math.max(this.version, status.clusterVersion);
     this.#list(status.gateways, serversOf(status), status.doorZones);
     for (const holder of status.revocations?.revoked ?? []) this.settings.revoked.add(holder);
@@ -97,4 +113,10 @@ export class Directory {
 
 export function serversOf(status: ClusterStatus): string[] {
   return status.members.map(({ member }) => member?.doorAddr ?? "");
+}
+
+export function shuffled(addrs: readonly string[]): string[] {
+  const order: string[] = [];
+  for (const addr of addrs) order.splice(Math.floor(Math.random() * (order.length + 1)), 0, addr);
+  return order;
 }

@@ -14,6 +14,7 @@ import {
 } from "./errors.js";
 import { FrameRoute } from "./frame-route.js";
 import { ErrorSchema, type ReadRequest, type ReadResponse, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
+import { askAgain } from "./inquiry.js";
 import { names } from "./names.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
@@ -103,7 +104,10 @@ export class Door {
     const spareGapMs = () =>
       connection === this.#connections.get("sessions") || this.#sharedUntil === Infinity ? 0 : this.#spareGap();
     const connection: Connection =
-      this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup, spareGapMs);
+      this.#connections.get(traffic) ??
+      new Connection(this.addr, this.#directory.settings, this.#lookup, spareGapMs, (signal) =>
+        askAgain(this.#directory, this.addr, signal),
+      );
     this.#connections.set(traffic, connection);
     return connection;
   }

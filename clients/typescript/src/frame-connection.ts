@@ -9,6 +9,7 @@ import { type Ack, FrameReader, type Listener, type Probed, type Welcome } from 
 import { type Request, Unanswered } from "./frames/unanswered.js";
 import { FrameWriter, loadHash } from "./frames/writer.js";
 import type { Error as Refusal } from "./gen/driftproof/v1/driftproof_pb.js";
+import { askAgain } from "./inquiry.js";
 import { holderOf } from "./revoked.js";
 import { contextTrusting } from "./trust.js";
 
@@ -83,7 +84,14 @@ export class FrameConnection implements Listener {
     socket.on("error", (error) => this.close(error.message));
     socket.once("close", () => this.close("the door closed the connection"));
     socket.on("data", (bytes) => this.#guarded(() => this.#read(bytes)));
-    socket.once(settings.tls ? "secureConnect" : "connect", () => this.#guarded(() => this.#speak(socket)));
+    socket.once(settings.tls ? "secureConnect" : "connect", () => {
+      const over = new AbortController();
+      socket.once("close", () => over.abort());
+      askAgain(this.#directory, addr, over.signal).then(
+        () => this.#guarded(() => this.#speak(socket)),
+        (failure: unknown) => this.close(messageOf(failure)),
+      );
+    });
   }
 
   /** Whatever fails, what was under way is sent again. An error thrown to the socket would end the process. */

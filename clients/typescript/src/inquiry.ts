@@ -1,4 +1,5 @@
 import { askInTheClear, askOverTls, type Bulletin } from "./bulletin.js";
+import { type Directory, shuffled } from "./directory.js";
 import { names } from "./names.js";
 import type { Settings } from "./settings.js";
 import { Condition, onAbort, unlessAborted, within } from "./waiting.js";
@@ -20,20 +21,18 @@ class Source {
   failure = "no answer";
   refuses = false;
 
-  /** A listed address is one that was not given. */
-  constructor(
-    readonly addr: string,
-    readonly listed: boolean,
-  ) {}
+  constructor(readonly addr: string) {}
 }
 
 /**
- * Finds out which certificates are revoked before a new client sends its key, by the rules of the Go client. See
- * journal/asking-before-the-key.md.
+ * Finds out which certificates are revoked before a new client sends its key, by the rules of the Go client. Only the
+ * given addresses count, since a revoked node would list another. See journal/asking-before-the-key.md.
  */
 export class Inquiry {
   readonly #settings: Settings;
-  readonly #sources: Source[] = [];
+  readonly #sources: Source[];
+  /** The cluster of a client that asks again. */
+  readonly #againIn: string | undefined;
   /** Is 0 for a single address, which has nobody to vouch for it, and is asked only where the doors are. */
   readonly #enough: number;
   readonly #changed = new Condition();
@@ -41,30 +40,13 @@ export class Inquiry {
   /** For how long the doors say that they may be busy. */
   #crowdMs = 0;
 
-  constructor(settings: Settings) {
+  /** A running client asks again: these doors in turn, until one of its cluster that hears a leader has answered. */
+  constructor(settings: Settings, again?: { addrs: string[]; cluster: string }) {
     this.#settings = settings;
-    this.#add(settings.addrs, false);
+    this.#againIn = again?.cluster;
+    this.#sources = (again?.addrs ?? shuffled([...new Set(settings.addrs)])).map((addr) => new Source(addr));
     const given = this.#sources.length;
-    this.#enough = given > 1 ? Math.min(Math.floor(given / 2) + 1, MOST_ANSWERS) : 0;
-  }
-
-  #add(addrs: readonly string[], listed: boolean): void {
-    const fresh = [...new Set(addrs)].filter((addr) => !this.#sources.some((source) => source.addr === addr));
-    for (let room = listed ? MOST_ANSWERS : Infinity; room > 0 && fresh.length > 0; room--) {
-      const [addr = ""] = fresh.splice(Math.floor(Math.random() * fresh.length), 1);
-      if (!listed || !this.#settings.objection(addr)) this.#sources.push(new Source(addr, listed));
-    }
-  }
-
-  /** Returns the answers of given addresses, and of the other nodes that stand in for the rest. */
-  #counted(): Bulletin[] {
-    const counted: Bulletin[] = [];
-    for (const { listed, answer } of this.#sources) {
-      if (!answer) continue;
-      const isNew = counted.every(({ signer, cluster }) => signer !== answer.signer && cluster === answer.cluster);
-      if (!listed || (isNew && !this.#settings.revoked.has(answer.signer))) counted.push(answer);
-    }
-    return counted;
+    this.#enough = given > 1 && !again ? Math.min(Math.floor(given / 2) + 1, MOST_ANSWERS) : 0;
   }
 
   /** The addresses that were asked in vain. */
@@ -79,23 +61,23 @@ export class Inquiry {
 
   /** Returns an answer whose list of doors the client can go by. */
   about(cluster: string): Bulletin | undefined {
-    return this.#counted().find((b) => b.current && b.cluster === cluster && !this.#settings.revoked.has(b.signer));
+    const answers = this.#sources.flatMap(({ answer }) => answer ?? []);
+    return answers.find((b) => b.current && b.cluster === cluster && !this.#settings.revoked.has(b.signer));
   }
 
   async run(signal: AbortSignal, waitingFor: (obstacle: string) => void): Promise<void> {
-    if (this.#enough === 0 && !this.#settings.discover) return;
+    if (this.#enough === 0 && !this.#againIn && !this.#settings.discover) return;
     const began = performance.now();
     try {
       for (let [askedAt, pauseMs] = [began, 0]; ; ) {
-        const [now, counted] = [performance.now(), this.#counted().length];
         const open = this.#sources.filter(({ answer }) => !answer).sort((a, b) => a.asks - b.asks);
-        const [next, failed] = [open[0], open.filter(({ listed }) => !listed)];
-        const restRefuse = failed.every(({ refuses }) => refuses);
+        const [now, next, counted] = [performance.now(), open[0], this.#sources.length - open.length];
+        const restRefuse = open.every(({ refuses }) => refuses);
         if (!next || (counted > 0 && (counted >= this.#enough || restRefuse))) return;
         const againMs = next.running > 0 ? ASK_AGAIN_MS + 2 * pauseMs : pauseMs;
         const due = askedAt + ASK_GAP_MS + this.#crowdMs + (this.#enough > 0 && next.asks > 0 ? againMs : 0);
         if (this.#enough === 0 && next.asks > 0 && (this.#running.size === 0 || now >= due)) return;
-        const each = failed.map(({ addr, failure }) => `${addr}: ${failure}`).join("; ");
+        const each = open.map(({ addr, failure }) => `${addr}: ${failure}`).join("; ");
         if (this.#enough > 0) waitingFor(`too few addresses say which certificates are revoked (${each})`);
         if (now < due && (next.asks > 0 || this.#running.size >= Math.max(this.#enough - counted, 1))) {
           await unlessAborted(within(due - now, this.#changed.wait()), signal);
@@ -124,8 +106,9 @@ export class Inquiry {
     try {
       const lookup = names.nextLookup(`asking ${addr}`); // with turns of its own, apart from those of the visits
       const question = { addr, ca: this.#settings.ca(), lookup, signal: controller.signal };
-      const answer = (await askInTheClear(question)) ?? (this.#enough > 0 ? await askOverTls(question) : undefined);
-      if (answer && !source.answer && (!source.listed || answer.current)) this.#take(source, answer);
+      const orOverTls = this.#enough > 0 || this.#againIn;
+      const answer = (await askInTheClear(question)) ?? (orOverTls ? await askOverTls(question) : undefined);
+      if (answer && !source.answer) this.#take(source, answer);
     } catch (error) {
       const { code, message, errors = [error] } = error as NodeJS.ErrnoException & { errors?: unknown[] };
       source.refuses = errors.every((each) => (each as NodeJS.ErrnoException).code === "ECONNREFUSED");
@@ -139,12 +122,17 @@ export class Inquiry {
   }
 
   #take(source: Source, answer: Bulletin): void {
-    source.answer = answer;
+    const { revoked } = this.#settings;
+    if (this.#againIn && (revoked.has(answer.signer) || !["", this.#againIn].includes(answer.cluster))) return;
+    for (const holder of answer.all("revoked")) revoked.add(holder);
+    if (!this.#againIn || answer.current) source.answer = answer;
+    if (this.#againIn) return;
     this.#crowdMs = Math.max(this.#crowdMs, Math.min(Number(answer.all("crowd")[0]) || 0, ASK_LIMIT_MS));
-    for (const holder of answer.all("revoked")) this.#settings.revoked.add(holder);
-    if (!source.listed && this.#settings.discover) {
-      this.#add(answer.all("server"), true);
-      this.#add(answer.all("door"), true);
-    }
   }
+}
+
+/** Call this once an address has taken a connection, and before the key goes there. It takes 1.5 s at most. */
+export async function askAgain(directory: Directory, addr: string, signal: AbortSignal): Promise<void> {
+  const again = { addrs: directory.doorsToAskAgain(addr), cluster: directory.cluster };
+  if (again.addrs.length > 0) await new Inquiry(directory.settings, again).run(signal, () => {});
 }

@@ -17,9 +17,9 @@ import (
 )
 
 // LearnRevoked asks the addresses, with no key, which nodes later connections must refuse. After an error, the key must not be sent.
-func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []string, discover bool) error {
+func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []string) error {
 	a.revoked = cmp.Or(a.revoked, new(revocations))
-	q := NewInquiry(addrs, discover && len(addrs) > 1, rand.New(rand.NewPCG(rand.Uint64(), 0)), clk.Now())
+	q := NewInquiry(addrs, false, rand.New(rand.NewPCG(rand.Uint64(), 0)), clk.Now())
 	err := a.inquire(ctx, clk, q)
 	a.revoked.learn(&pb.Revocations{Revoked: q.Revoked()})
 	return err

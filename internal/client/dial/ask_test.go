@@ -170,9 +170,10 @@ func inEachOrder(t *testing.T, spec string, test func(*testing.T)) {
 
 func TestTheKeyWaitsForEnoughAnswers(t *testing.T) {
 	for starts, specs := range map[bool][]string{
-		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa",
-			"as/a", "ah/a", "an/a", "ab/a", "ass/a", "aass/a", "as//a", "ts/a"},
-		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at", "tsr", "ttsr", "ttsrr", "tsrr/t"},
+		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa", "aab", "tas"},
+		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at", "tsr", "ttsr", "ttsrr", "tsrr/t",
+			// In each pair the client has the same inputs.
+			"as/a", "ts/t", "ah/a", "th/t", "an/a", "tn/t", "ab/a", "tb/t", "ass/a", "tss/t", "aass/a", "ttss/t", "as//a", "ts//t"},
 	} {
 		for _, spec := range specs {
 			inEachOrder(t, spec, func(t *testing.T) {

@@ -64,6 +64,12 @@ type Finder struct {
 	failed  failures
 	foreign strangers
 
+	// cutNotices has when each door last sent a notice that may not name all who are revoked.
+	cutNotices map[string]clock.Instant
+	// These are of the latest bulletin that the running client has asked for.
+	bulletinAt   clock.Instant
+	bulletinFrom string
+
 	obstacles failures
 	warnedAt  map[string]clock.Instant // when each address's obstacle was logged
 }
@@ -73,6 +79,7 @@ func NewFinder(config Config) *Finder {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.sessions, config.revoked = tls.NewLRUClientSessionCache(keptSessions), new(revocations)
 	f := &Finder{config: config, cluster: config.Cluster, failed: failures{}, foreign: strangers{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
+	f.cutNotices = map[string]clock.Instant{}
 	random := cmp.Or(config.Rand, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	f.plan = planner{rand: random, dialing: map[string]int{}, greeting: map[string]int{}, nextDial: config.Clock.Now()}
 	f.plan.directory = directory{given: config.Addrs, zone: config.Zone, discover: !config.NoDiscovery, serversOnly: config.ServersOnly,
@@ -201,7 +208,13 @@ func (f *Finder) open(ctx context.Context, addr string, standby bool, note func(
 			_ = raw.Close()
 			return nil, errAbandoned
 		}
-		c, err = f.shakeHands(patient, addr, raw, stream, standby)
+		waited := clk.Now()
+		if err = f.askAgain(patient, addr); err != nil {
+			_ = raw.Close()
+		} else {
+			began = began.Add(clk.Now().Sub(waited)) // that was no part of the handshake
+			c, err = f.shakeHands(patient, addr, raw, stream, standby)
+		}
 	}
 	switch {
 	case err == nil:

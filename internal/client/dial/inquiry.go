@@ -43,22 +43,20 @@ func pause(random *rand.Rand, lasted time.Duration) time.Duration {
 
 // An Inquiry finds out which certificates are revoked before a new client sends its key. It is pure. See journal/asking-before-the-key.md.
 //
-// A door that an answer lists can stand in for an address that does not answer, if it is another node of that cluster, hears a
-// leader and is not revoked. Fewer answers than it needs will do only if all the other addresses refuse connections.
+// Only the given addresses count, since a revoked node would list another. Fewer answers than it needs will do only if all the
+// other addresses refuse connections.
 type Inquiry struct {
-	rand     *rand.Rand
-	discover bool
-	enough   int
-	began    clock.Instant
-	askedAt  clock.Instant
-	pause    time.Duration // from then until it asks any address again
-	running  int
-	sources  []*source // the given addresses first
+	rand    *rand.Rand
+	enough  int
+	began   clock.Instant
+	askedAt clock.Instant
+	pause   time.Duration // from then until it asks any address again
+	running int
+	sources []*source
 }
 
 type source struct {
 	addr          string
-	listed        bool // and not given
 	asks, running int
 	answer        *bulletin.Bulletin // or nil
 	failure       error
@@ -66,23 +64,18 @@ type source struct {
 
 // NewInquiry begins one. A single address has nobody to vouch for it, and is asked only where the doors are.
 func NewInquiry(addrs []string, discover bool, random *rand.Rand, now clock.Instant) *Inquiry {
-	q := &Inquiry{rand: random, discover: discover, began: now, askedAt: now}
-	q.add(addrs, false)
+	q := &Inquiry{rand: random, began: now, askedAt: now}
+	for _, i := range random.Perm(len(addrs)) {
+		if q.find(addrs[i]) == nil {
+			q.sources = append(q.sources, &source{addr: addrs[i], failure: ErrSilent})
+		}
+	}
 	if n := len(q.sources); n > 1 {
 		q.enough = min(n/2+1, mostAnswers)
 	} else if !discover {
 		q.sources = nil
 	}
 	return q
-}
-
-func (q *Inquiry) add(addrs []string, listed bool) {
-	added := 0
-	for _, i := range q.rand.Perm(len(addrs)) {
-		if q.find(addrs[i]) == nil && (!listed || added < mostAnswers) {
-			q.sources, added = append(q.sources, &source{addr: addrs[i], listed: listed, failure: ErrSilent}), added+1
-		}
-	}
 }
 
 func (q *Inquiry) find(addr string) *source {
@@ -100,35 +93,9 @@ func (q *Inquiry) Ended(addr string, answer *bulletin.Bulletin, err error) {
 	case s.answer != nil:
 	case err != nil:
 		s.failure = err
-	case s.listed && !answer.Current:
-		s.failure = errors.New("the door hears no leader")
 	default:
-		if s.answer, s.failure = answer, nil; !s.listed && q.discover && q.enough > 0 {
-			q.add(answer.Welcome.GetServers(), true)
-			q.add(answer.Welcome.GetDoors(), true)
-		}
+		s.answer, s.failure = answer, nil
 	}
-}
-
-func (q *Inquiry) answers(listed bool) (answers []*bulletin.Bulletin) {
-	for _, s := range q.sources {
-		if s.answer != nil && s.listed == listed {
-			answers = append(answers, s.answer)
-		}
-	}
-	return answers
-}
-
-// counted returns the answers of given addresses, and of the doors that stand in for others.
-func (q *Inquiry) counted() []*bulletin.Bulletin {
-	counted, revoked := q.answers(false), q.Revoked()
-	for _, b := range q.answers(true) {
-		if !slices.Contains(revoked, b.Signer) &&
-			!slices.ContainsFunc(counted, func(other *bulletin.Bulletin) bool { return other.Signer == b.Signer || other.Cluster() != b.Cluster() }) {
-			counted = append(counted, b)
-		}
-	}
-	return counted
 }
 
 // Revoked returns every holder that any answer names. A revoked node is heard too, or it could silence the others by naming them.
@@ -153,16 +120,17 @@ func (q *Inquiry) crowd() (longest time.Duration) {
 
 // Next says which address to ask.
 func (q *Inquiry) Next(now clock.Instant) Move {
-	counted, failed, lasted := q.counted(), q.failures(), now.Sub(q.began)
+	failed, lasted := q.failures(), now.Sub(q.began)
+	answers := len(q.sources) - len(failed)
 	restRefuse := failed.count(func(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }) == len(failed)
 	switch {
 	case q.enough == 0:
 		if failed.count(isSilent) == 0 || lasted >= askGap {
 			return Move{Over: true}
 		}
-	case len(counted) >= q.enough, len(counted) > 0 && restRefuse:
+	case answers >= q.enough, answers > 0 && restRefuse:
 		return Move{Over: true}
-	case len(counted) == 0 && failed.count(isSilent) == 0, lasted >= longestInquiry:
+	case answers == 0 && failed.count(isSilent) == 0, lasted >= longestInquiry:
 		return Move{Over: true, Err: q.Refusal()}
 	}
 	open := slices.DeleteFunc(slices.Clone(q.sources), func(s *source) bool { return s.answer != nil })
@@ -174,7 +142,7 @@ func (q *Inquiry) Next(now clock.Instant) Move {
 	} else if next.asks > 0 {
 		due = due.Add(q.pause)
 	}
-	if now < due && (next.asks > 0 || q.running >= max(q.enough-len(counted), 1)) {
+	if now < due && (next.asks > 0 || q.running >= max(q.enough-answers, 1)) {
 		if q.enough == 0 {
 			return Move{Wait: askGap - lasted}
 		}
@@ -187,11 +155,11 @@ func (q *Inquiry) Next(now clock.Instant) Move {
 	return Move{Dial: next.addr}
 }
 
-// failures has the given addresses that have not answered.
+// failures has the addresses that have not answered.
 func (q *Inquiry) failures() failures {
 	failed := failures{}
 	for _, s := range q.sources {
-		if s.answer == nil && !s.listed {
+		if s.answer == nil {
 			failed[s.addr] = s.failure
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 var errRevoked = errors.New("its certificate has been revoked")
@@ -40,9 +41,13 @@ func (f *Finder) LearnRevoked(holders []uint64) {
 }
 
 // Suspect takes the holders that a notice by datagram calls revoked. A client with no connection hears of them in no other way before it
-// dials. But a notice may be false, so it ends no connection, and only keeps those nodes from new ones for a while.
-func (f *Finder) Suspect(holders []uint64) {
+// dials. But a notice may be false, so it ends no connection, and only keeps those nodes from new ones for a while. cut says that the door at
+// the address may have had no room for all.
+func (f *Finder) Suspect(holders []uint64, addr string, cut bool) {
 	clk := f.config.Clock
+	if cut {
+		f.locked(func(now clock.Instant) { f.cutNotices[addr] = now })
+	}
 	until := clk.Now().Add(suspectedFor)
 	for _, holder := range holders {
 		f.config.revoked.suspects.Store(security.HolderName(f.Cluster(), holder), func() bool { return clk.Now() < until })
@@ -50,7 +55,10 @@ func (f *Finder) Suspect(holders []uint64) {
 }
 
 // ClearSuspects is for a client that has since heard from a door which it trusts.
-func (f *Finder) ClearSuspects() { f.config.revoked.suspects.Clear() }
+func (f *Finder) ClearSuspects() {
+	f.config.revoked.suspects.Clear()
+	f.locked(func(clock.Instant) { clear(f.cutNotices) })
+}
 
 // checkNew is check for a node that has yet to get the key.
 func (r *revocations) checkNew(holder string) error {

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"cmp"
+
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -45,13 +47,13 @@ func (d *Driver) onExchanged(pass *pb.Pass) {
 	d.takePass(pass)
 }
 
-func (d *Driver) onNotice(revoked []uint64, stranded bool) {
+func (d *Driver) onNotice(n datagram.Noticed) {
 	d.Lock()
 	defer d.Unlock()
 	if !d.connection.datagrams.Outdated() {
 		return
 	}
-	if d.cfg.Finder.Suspect(revoked); stranded {
+	if d.cfg.Finder.Suspect(n.Revoked, cmp.Or(n.Door, doorHost{d}.PathDoor()), n.Cut); n.Stranded {
 		d.doors.lackPass()
 	}
 }

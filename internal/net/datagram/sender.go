@@ -36,9 +36,8 @@ type Config struct {
 	Answered func(Renewal, *pb.Response)
 	// Exchanged takes a pass that has come for the spare, and must give it to SetPass.
 	Exchanged func(*pb.Pass)
-	// Noticed, if set, is told that the pass is outdated, with the holders that are said to be revoked. Anyone may have said so.
-	// stranded says that only a connection can bring another pass.
-	Noticed func(revoked []uint64, stranded bool)
+	// Noticed, if set, is told that the pass is outdated.
+	Noticed func(Noticed)
 	Clock   clock.Clock
 }
 
@@ -222,7 +221,7 @@ func (s *Sender) setRefused(r *route) {
 
 // receive takes nil for the route of a packet that came on a Link.
 func (s *Sender) receive(r *route, packet []byte) {
-	if s.takeAboutPass(packet) || s.Outdated() {
+	if s.takeAboutPass(r, packet) || s.Outdated() {
 		return
 	}
 	s.mu.Lock()

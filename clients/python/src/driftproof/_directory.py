@@ -1,6 +1,8 @@
 """What a client knows of its cluster: the id, the doors' addresses, and how to be let in."""
 
 import contextlib
+import math
+import random
 from collections.abc import Iterable
 
 from ._bulletin import Bulletin
@@ -12,6 +14,7 @@ from ._tasks import now
 from .v1 import driftproof_pb2 as pb
 
 _REPLACED_AFTER = 5.0  # a load balancer may lead to a stranger now and then
+_UNHEARD_FOR = 30.0  # a client that reaches a door learns of revocations more often than this
 
 
 class Directory:
@@ -27,6 +30,7 @@ class Directory:
         self.servers: set[str] = set()
         self.zones: dict[str, str] = {}
         self._ca = access.read_ca()
+        self._learned_at = math.inf
         self.revoked = Revoked(self.read_ca, self.names)
 
     @property
@@ -51,6 +55,18 @@ class Directory:
         """
         return addr in self.servers or (self.discover and len(self.gateways) > 1 and addr in self.gateways)
 
+    def doors_to_ask_again(self, addr: str) -> list[str]:
+        """Return whom to ask before the key goes to an address, if the client may have missed a revocation.
+
+        Servers are seldom revoked, but a client may reach only gateways.
+        """
+        if not self.access.tls or now() - self._learned_at < _UNHEARD_FOR:
+            return []
+        servers, others = list(self.servers - {addr}), list(self.addrs - self.servers - {addr})
+        random.shuffle(servers)
+        random.shuffle(others)
+        return [*servers[:2], *others, *servers[2:]][:3]
+
     def note_own(self, addr: str) -> None:
         self.strangers.discard(addr)
         self._estranged_at = None
@@ -73,6 +89,7 @@ class Directory:
         self.version = max(self.version, status.cluster_version)
         self._list(status.gateways, (m.member.door_addr for m in status.members), dict(status.door_zones))
         if self.access.tls:
+            self._learned_at = now()
             self.revoked.holders.update(status.revocations.revoked)
             self.revoked.holders.difference_update(status.revocations.readmitted)
 

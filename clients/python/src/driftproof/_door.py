@@ -17,6 +17,8 @@ from ._errors import DriftproofError, InvalidError, NoAnswerError, WrongClusterE
 from ._frame_route import FrameRoute, FrameStream
 from ._frames.flow import UNLIMITED
 from ._frames.unanswered import Answer
+from ._inquiry import ask_again
+from ._names import connect
 from ._outbox import Copy
 from ._revoked import Look
 from ._silence import Silence
@@ -29,7 +31,7 @@ _DOOR_HEADER = "driftproof-door"
 # Field 2047, which no message has, with 9 KiB. That fills at least one packet, even where frames are jumbo.
 _WIDE_PROBE = b"\xfa\x7f\x80\x48" + bytes(9 << 10)
 _LEAST_SPARE_GAP, _MOST_SPARE_GAP, _SPARE_GAP_GROWTH = 1.0, 4.0, 1.5
-_RECHECK_EVERY = 0.1
+_RECHECK_EVERY, _CONNECT_LIMIT = 0.1, 20.0
 _LEAVING_APPENDS = 0.5  # a standby's appends get this long to leave its connection, which then needs no second
 _OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
@@ -111,6 +113,7 @@ class Door:
         self.frames = FrameRoute(self, self._target.ips, directory, closing, self._shared_until)
         self._holder: str | Exception = ""  # of its certificate, or why that could not be seen
         self._looking: asyncio.Task[None] | None = None  # at its certificate
+        self._asking: asyncio.Task[str] | None = None  # what is revoked
         self._look = Look(directory.revoked, addr)
         self._opened_at, self._spare_gap = now(), 0.0  # the gap is known once it has answered
         self._racing: asyncio.Task[bool] | None = None  # to make the connection for events
@@ -157,7 +160,30 @@ class Door:
                         raise NoAnswerError(self.obstacle)
         return await self._checked_channel(bulk)
 
+    async def _catch_up_on_revocations(self) -> None:
+        """gRPC sends the key as soon as it can connect. So a bare connection first shows that the network is back."""
+
+        async def ask() -> str:
+            try:
+                async with asyncio.timeout(_CONNECT_LIMIT), connect(self.addr, await self._target.ips()):
+                    pass
+            except (OSError, ValueError) as error:
+                return str(error) or "it takes no connection"
+            await ask_again(self._directory, self.addr)
+            return ""
+
+        self._check_open()
+        if not self._asking or self._asking.done():
+            self._asking = self._closing.start(ask())
+        await asyncio.wait([asking := self._asking])
+        self._check_open()
+        if obstacle := asking.result():
+            self.obstacle = obstacle
+            raise NoAnswerError(obstacle)
+
     async def _checked_channel(self, bulk: bool) -> Any:
+        if self._directory.doors_to_ask_again(self.addr) and _connects(self._channels.get(bulk)):
+            await self._catch_up_on_revocations()
         if self._directory.revoked.holders:
             if not self._trusts_only_the_sound(bulk):
                 self._retire(bulk)
@@ -432,7 +458,7 @@ class Door:
         if not self.left.is_set():
             self.left.set()
             self.frames.leave()
-            for task in filter(None, (self._looking, self._racing)):
+            for task in filter(None, (self._looking, self._racing, self._asking)):
                 task.cancel()
             for call, outlasts in self._calls.items():
                 if not outlasts:

@@ -12,6 +12,7 @@ from ._frames import writer
 from ._frames.flow import Credit
 from ._frames.reader import Acks, Held, Notice, Probed, Reader, Reply, Said, Welcome
 from ._frames.unanswered import Request, Unanswered
+from ._inquiry import ask_again
 from ._names import connect, host_of
 from ._revoked import context_trusting, holder_of
 from ._tasks import Tasks, now
@@ -74,6 +75,7 @@ class FrameConnection:
         directory, frames = self._directory, Reader()
         async with connect(addr, await ips()) as (source, out):
             if directory.access.tls:
+                await ask_again(directory, addr)
                 context = context_trusting(directory.read_ca(), _PROTOCOL, "h2")
                 await out.start_tls(context, server_hostname=host_of(addr))
                 if out.get_extra_info("ssl_object").selected_alpn_protocol() != _PROTOCOL:

@@ -1,12 +1,12 @@
 """Finds out which certificates are revoked before a new client sends its key, by the rules of the Go client.
 
-See journal/asking-before-the-key.md.
+Only the given addresses count, since a revoked node would list another. See journal/asking-before-the-key.md.
 """
 
 import asyncio
 import random
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from ._bulletin import Bulletin, ask_in_the_clear, ask_over_tls
@@ -24,7 +24,6 @@ _LONGEST_PAUSE, _LONGEST_PAUSE_IF_REFUSED = 60.0, 2.0
 @dataclass
 class _Source:
     addr: str
-    listed: bool  # and not given
     asks: int = 0
     running: int = 0
     answer: Bulletin | None = None
@@ -32,30 +31,16 @@ class _Source:
 
 
 class Inquiry:
-    def __init__(self, directory: Directory) -> None:
-        self._directory, self._revoked = directory, directory.revoked.holders
-        self._sources: list[_Source] = []
+    def __init__(self, directory: Directory, again: Sequence[str] = ()) -> None:
+        """A running client asks again: these doors in turn, until one that hears a leader has answered."""
+        self._directory, self._revoked, self._again = directory, directory.revoked.holders, again
+        self._sources = [_Source(addr) for addr in set(directory.access.addrs)]
+        random.shuffle(self._sources)
         self._crowd = 0.0  # for how long the doors say that they may be busy
-        self._add(directory.access.addrs, listed=False)
         # A single address has nobody to vouch for it, and is asked only where the doors are.
         self._enough = min(len(self._sources) // 2 + 1, _MOST_ANSWERS) if len(self._sources) > 1 else 0
-
-    def _add(self, addrs: Iterable[str], listed: bool) -> None:
-        fresh = sorted({*addrs} - {source.addr for source in self._sources})
-        random.shuffle(fresh)
-        if listed:
-            fresh = [addr for addr in fresh if not self._directory.access.objection(addr)][:_MOST_ANSWERS]
-        self._sources += (_Source(addr, listed) for addr in fresh)
-
-    def _counted(self) -> list[Bulletin]:
-        """Return the answers of given addresses, and of the other nodes that stand in for the rest."""
-        counted: list[Bulletin] = []
-        for source in self._sources:
-            if answer := source.answer:
-                is_new = all(b.signer != answer.signer and b.cluster == answer.cluster for b in counted)
-                if not source.listed or (is_new and answer.signer not in self._revoked):
-                    counted.append(answer)
-        return counted
+        if again:
+            self._sources, self._enough = [_Source(addr) for addr in again], 0
 
     @property
     def unanswered(self) -> list[str]:
@@ -64,18 +49,20 @@ class Inquiry:
 
     def about(self, cluster: str) -> Bulletin | None:
         """Return an answer whose list of doors the client can go by."""
-        fit = (b for b in self._counted() if b.current and b.cluster == cluster and b.signer not in self._revoked)
+        answers = (source.answer for source in self._sources if source.answer)
+        fit = (b for b in answers if b.current and b.cluster == cluster and b.signer not in self._revoked)
         return next(fit, None)
 
     async def run(self, waiting_for: Callable[[str], None]) -> None:
-        if not self._enough and not self._directory.discover:
+        if not (self._enough or self._again or self._directory.discover):
             return
         began, asked_at, pause = now(), now(), 0.0
         running: set[asyncio.Task[None]] = set()
         try:
             while open_sources := [source for source in self._sources if not source.answer]:
-                counted, source = len(self._counted()), min(open_sources, key=lambda source: source.asks)
-                failed = {each.addr: each.failure for each in open_sources if not each.listed}
+                counted = len(self._sources) - len(open_sources)
+                source = min(open_sources, key=lambda source: source.asks)
+                failed = {each.addr: each.failure for each in open_sources}
                 rest_refuse = all(isinstance(error, ConnectionRefusedError) for error in failed.values())
                 if counted and (counted >= self._enough or rest_refuse):
                     return
@@ -109,7 +96,7 @@ class Inquiry:
             await asyncio.sleep(delay)
             try:
                 answer = await ask_in_the_clear(host, ip, int(port), ca)
-                if not answer and self._enough:
+                if not answer and (self._enough or self._again):
                     answer = await ask_over_tls(host, ip, int(port), ca)
             except (OSError, ValueError, OverflowError) as error:
                 errors.append(error)
@@ -132,10 +119,18 @@ class Inquiry:
         source.failure = min(errors, key=lambda error: isinstance(error, ConnectionRefusedError), default=unknown)
 
     def _take(self, source: _Source, answer: Bulletin | None) -> None:
-        if not answer or source.answer or (source.listed and not answer.current):
+        if not answer or source.answer:
+            return
+        if self._again:
+            if answer.signer not in self._revoked and answer.cluster in ("", self._directory.cluster):
+                self._revoked.update(answer.said["revoked"])
+                source.answer = answer if answer.current else None
             return
         source.answer, self._crowd = answer, max(self._crowd, min(answer.crowd, _ASK_LIMIT))
         self._revoked.update(answer.said["revoked"])
-        if not source.listed and self._directory.discover:
-            self._add(answer.said["server"], listed=True)
-            self._add(answer.said["door"], listed=True)
+
+
+async def ask_again(directory: Directory, addr: str) -> None:
+    """Call this once an address has taken a connection, and before the key goes there. It takes 1.5 s at most."""
+    if others := directory.doors_to_ask_again(addr):
+        await Inquiry(directory, others).run(lambda _: None)

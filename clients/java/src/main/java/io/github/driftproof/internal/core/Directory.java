@@ -1,18 +1,25 @@
 package io.github.driftproof.internal.core;
 
 import io.github.driftproof.v1.ClusterStatus;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a client knows of its cluster: the id, the version and the doors. */
 public final class Directory {
   /** A load balancer may lead to a stranger now and then. */
   private static final double REPLACED_AFTER = 5;
+
+  /** A client that reaches a door learns of revocations more often than this. */
+  private static final double UNHEARD_FOR = 30;
 
   private final List<String> seeds;
   private final Predicate<String> discoverable;
@@ -30,6 +37,7 @@ public final class Directory {
   private volatile String cluster;
   private volatile int version;
   private String founding = "";
+  private volatile double heardAt = Double.POSITIVE_INFINITY;
 
   /**
    * Takes the given addresses, the expected id if any, and a test of which other doors the client
@@ -126,6 +134,29 @@ public final class Directory {
    */
   public boolean namesANode(String addr) {
     return servers.contains(addr) || (discovers && gateways.size() > 1 && gateways.contains(addr));
+  }
+
+  /** Notes that the client knows of all revocations up to now. */
+  public void noteHeard(double now) {
+    heardAt = now;
+  }
+
+  /** Says whether the client may have missed a revocation. This needs no lock. */
+  public boolean mayHaveMissedNews(double now) {
+    return now - heardAt >= UNHEARD_FOR;
+  }
+
+  /**
+   * Returns whom to ask what is revoked before the key goes to an address. Servers are seldom
+   * revoked, but a client may reach only gateways.
+   */
+  public List<String> doorsToAskAgain(String addr) {
+    List<String> others = new ArrayList<>(all());
+    others.remove(addr);
+    Collections.shuffle(others);
+    List<String> first = others.stream().filter(servers::contains).limit(2).toList();
+    others.sort(Comparator.comparing(servers::contains));
+    return Stream.concat(first.stream(), others.stream()).distinct().limit(3).toList();
   }
 
   public void noteOwn(String addr) {

@@ -226,6 +226,7 @@ public final class Doors {
           listedAt = began;
           Set<String> before = directory.servers();
           directory.learn(status);
+          directory.noteHeard(Loop.now());
           network.trust().revoked().learn(status.getRevocations());
           directory.servers().stream()
               .filter(addr -> !before.contains(addr))
@@ -261,6 +262,7 @@ public final class Doors {
     if (!known && (directory.discovers() || network.access().tls())) {
       learn(round, () -> atDoor(round, latest -> improve(round, latest)));
     } else {
+      directory.noteHeard(Loop.now());
       visit.door().keepOpen(visit.scope);
       improve(round, visit);
     }

@@ -43,6 +43,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   final Loop loop;
 
+  private final Network network;
   private final Trust trust;
   private final String addr;
   private final String[] protocols;
@@ -57,6 +58,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Takes the protocols that TLS is to offer. */
   Connection(Network network, String addr, String... protocols) {
+    this.network = network;
     this.addr = addr;
     this.protocols = protocols;
     loop = network.loop();
@@ -163,7 +165,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             channel = connecting.channel();
             List.copyOf(dials).forEach(Channel::close);
             // The handlers must not also hear that the channel has become active.
-            loop.io(() -> secure(engine));
+            Runnable next = () -> loop.io(() -> secure(engine));
+            if (engine != null && network.directory().mayHaveMissedNews(Loop.now())) {
+              loop.post(() -> Inquiry.askAgain(network, addr, next));
+            } else {
+              next.run();
+            }
           } else if (ips.hasNext()) {
             connect(ips, engine);
           } else if (channel == null && dials.isEmpty()) {
@@ -173,7 +180,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void secure(SSLEngine engine) {
-    if (!channel.isActive()) {
+    if (failure != null || !channel.isActive()) {
       close("the door closed the connection");
       return;
     }

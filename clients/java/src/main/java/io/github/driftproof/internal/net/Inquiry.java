@@ -17,13 +17,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
  * Finds out which certificates are revoked before a new client sends its key, by the rules of the
- * Go client. See journal/asking-before-the-key.md.
+ * Go client. Only the given addresses count, since a revoked node would list another. See
+ * journal/asking-before-the-key.md.
  */
 public final class Inquiry {
   /** It needs the answers of most addresses, or so many, since some may be revoked nodes. */
@@ -39,18 +41,13 @@ public final class Inquiry {
 
   private static final class Source {
     final String addr;
-
-    /** The address was not given. */
-    final boolean listed;
-
     int asks;
     int running;
     Bulletin answer;
     IOException failure = SILENT;
 
-    Source(String addr, boolean listed) {
+    Source(String addr) {
       this.addr = addr;
-      this.listed = listed;
     }
 
     @Override
@@ -68,6 +65,9 @@ public final class Inquiry {
   /** It is 0 for a single address, which is asked only where the doors are. */
   private final int enough;
 
+  /** The client is running, and goes on even with no answer. */
+  private final boolean again;
+
   private Runnable then;
   private Scope gap;
   private double askedAt = began;
@@ -80,28 +80,43 @@ public final class Inquiry {
 
   private int running;
 
+  /** Begins that of a new client. */
   public Inquiry(Network network, Scope within, Consumer<String> waitingFor) {
-    this.network = network;
-    this.waitingFor = waitingFor;
-    scope = within.child();
-    gap = scope.child();
-    add(network.access().addrs(), false);
-    enough = sources.size() > 1 ? Math.min(sources.size() / 2 + 1, MOST_ANSWERS) : 0;
+    this(network, within, waitingFor, network.access().addrs(), false);
+    Collections.shuffle(sources);
   }
 
-  private void add(List<String> addrs, boolean listed) {
-    List<String> fresh = new ArrayList<>(addrs.stream().distinct().toList());
-    sources.forEach(source -> fresh.remove(source.addr));
-    Collections.shuffle(fresh);
-    fresh.stream()
-        .filter(addr -> !listed || network.access().allows(addr))
-        .limit(listed ? MOST_ANSWERS : fresh.size())
-        .forEach(addr -> sources.add(new Source(addr, listed)));
+  private Inquiry(
+      Network network,
+      Scope within,
+      Consumer<String> waitingFor,
+      List<String> addrs,
+      boolean again) {
+    this.network = network;
+    this.waitingFor = waitingFor;
+    this.again = again;
+    scope = within.child();
+    gap = scope.child();
+    addrs.stream().distinct().map(Source::new).forEach(sources::add);
+    enough = sources.size() > 1 && !again ? Math.min(sources.size() / 2 + 1, MOST_ANSWERS) : 0;
+  }
+
+  /**
+   * Has a running client ask other doors in turn before its key goes to an address, until one that
+   * hears a leader has answered. That takes 1.5 s at most. It needs the loop's lock.
+   */
+  static void askAgain(Network network, String addr, Runnable then) {
+    List<String> others = network.directory().doorsToAskAgain(addr);
+    if (others.isEmpty()) {
+      then.run();
+    } else {
+      new Inquiry(network, network.loop().root(), obstacle -> {}, others, true).start(then);
+    }
   }
 
   public void start(Runnable next) {
     then = next;
-    if (network.access().tls() && (enough > 0 || network.directory().discovers())) {
+    if (network.access().tls() && (enough > 0 || again || network.directory().discovers())) {
       proceed();
     } else {
       scope.finish(then);
@@ -119,7 +134,9 @@ public final class Inquiry {
 
   /** Returns an answer whose list of doors the client can go by. */
   public Optional<Bulletin> about(String cluster) {
-    return counted().stream()
+    return sources.stream()
+        .map(source -> source.answer)
+        .filter(Objects::nonNull)
         .filter(each -> each.isCurrent() && each.cluster().equals(cluster) && !isRevoked(each))
         .findFirst();
   }
@@ -128,48 +145,35 @@ public final class Inquiry {
     return network.trust().revoked().has(answer.signer());
   }
 
-  /** Returns the answers of given addresses, and of the other nodes that stand in for the rest. */
-  private List<Bulletin> counted() {
-    List<Bulletin> counted = new ArrayList<>();
-    for (Source source : sources) {
-      Bulletin answer = source.answer;
-      if (answer != null && (!source.listed || (!isRevoked(answer) && isNew(answer, counted)))) {
-        counted.add(answer);
-      }
-    }
-    return counted;
-  }
-
-  private static boolean isNew(Bulletin answer, List<Bulletin> others) {
-    return others.stream()
-        .allMatch(
-            each ->
-                !each.signer().equals(answer.signer()) && each.cluster().equals(answer.cluster()));
+  private boolean isOfSoundNode(Bulletin answer) {
+    return !isRevoked(answer)
+        && (answer.signer().isEmpty() || answer.cluster().equals(network.directory().cluster()));
   }
 
   private double dueFor(Source next) {
-    double again = next.running > 0 ? ASK_AGAIN + 2 * pause : pause;
-    return askedAt + GAP + crowd + (enough > 0 && next.asks > 0 ? again : 0);
+    double more = next.running > 0 ? ASK_AGAIN + 2 * pause : pause;
+    return askedAt + GAP + crowd + (enough > 0 && next.asks > 0 ? more : 0);
   }
 
-  /** Says whether a single address has had its chance. */
+  /** Says whether each address has had its chance, if the client can do with no answer. */
   private boolean givesUp(double now) {
-    return enough == 0 && sources.get(0).asks > 0 && (running == 0 || now >= began + GAP);
+    return enough == 0
+        && sources.stream().allMatch(source -> source.asks > 0)
+        && (running == 0 || now >= askedAt + GAP);
   }
 
   private void proceed() {
     List<Source> open = sources.stream().filter(source -> source.answer == null).toList();
-    List<Source> failed = open.stream().filter(source -> !source.listed).toList();
     boolean restRefuse =
-        failed.stream().allMatch(source -> source.failure instanceof ConnectException);
-    int counted = counted().size();
+        open.stream().allMatch(source -> source.failure instanceof ConnectException);
+    int counted = sources.size() - open.size();
     double now = Loop.now();
     if (givesUp(now) || (counted > 0 && (counted >= enough || restRefuse))) {
       scope.finish(then);
       return;
     }
     if (enough > 0) {
-      waitingFor.accept("too few addresses say which certificates are revoked: " + failed);
+      waitingFor.accept("too few addresses say which certificates are revoked: " + open);
     }
     Source next = Collections.min(open, Comparator.comparingInt(source -> source.asks));
     double due = dueFor(next);
@@ -214,15 +218,11 @@ public final class Inquiry {
     source.running--;
     if (answer == null) {
       source.failure = failure;
-    } else if (source.answer == null && (!source.listed || answer.isCurrent())) {
-      source.answer = answer;
-      crowd = Math.max(crowd, Math.min(answer.crowd(), LIMIT));
+    } else if (source.answer == null && (!again || isOfSoundNode(answer))) {
+      source.answer = !again || answer.isCurrent() ? answer : null;
+      crowd = again ? 0 : Math.max(crowd, Math.min(answer.crowd(), LIMIT));
       List<String> holders = answer.all("revoked");
       network.trust().revoked().learn(Revocations.newBuilder().addAllRevoked(holders).build());
-      if (!source.listed && network.directory().discovers()) {
-        add(answer.all("server"), true);
-        add(answer.all("door"), true);
-      }
     }
     scope.soon(this::proceed);
   }
@@ -261,7 +261,7 @@ public final class Inquiry {
       throws IOException {
     try (Socket plain = connect(question, at, connectMs)) {
       Bulletin answer = Bulletin.askInTheClear(plain, addr, network.trust());
-      if (answer != null || enough == 0) {
+      if (answer != null || (enough == 0 && !again)) {
         return answer;
       }
     }

@@ -1,0 +1,28 @@
+# A client that had been without a door sent its key to a revoked node
+
+## Found by
+
+A review of what [an earlier fix](worker-with-no-connection-sends-its-key-to-a-revoked-gateway.md) had left. The trials then showed it in all four clients.
+
+## How it showed
+
+A client's addresses failed for 31 s, and a node was revoked meanwhile. When they came back, it sent its key to that node, although its other address would have told it. A Go worker that went on by datagram did the same
+if it got no notice, or if 160 other gateways had been revoked and the notice had no room for this one.
+
+## Cause
+
+Only a new client asked what is revoked. A running one took its list for complete, however old that was.
+
+## Fix
+
+A client that may have missed a revocation asks another door for its bulletin, between making a connection and sending its key. [The journal](../asking-before-the-key.md#a-running-client) has the options, and what is left.
+
+## Cost
+
+Such a connection costs another door one bulletin, about 320 µs by the simulation's costs, and the client two round trips. If the doors that it asks are silent, it waits 0.6 s in Go and 1.5 s in the others.
+Go's workers pay that after a second with no door, as a dead gateway's crowd does when it reconnects at leisure. The simulation of storms does not model it, and no crowd was timed. Appends, renewals and a move to a standby are as before.
+
+## Test
+
+`AClientThatWasAwayAsksWhatIsRevoked` in `clients/conformance` failed for all four clients without the fix. So did `TestAWorkerThatHasHadNoNoticeAsksWhatIsRevoked` and the second case of
+`TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey`, in `internal/testing/client`.
