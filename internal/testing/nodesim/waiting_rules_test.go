@@ -259,7 +259,7 @@ func TestACursorPastTheEndLetsNoAgeLimitDelete(t *testing.T) {
 		l.publish(c, 20)
 		p.rest(ctx, 5*time.Second)
 		before, _ := l.bounds("in")
-		w.must(c.Admin().Seek(ctx, "out/block/0", driftproof.SeekOptions{Cursor: []byte("1000")}), "seeking")
+		w.must(c.Admin().Forced().Seek(ctx, "out/block/0", driftproof.SeekOptions{Cursor: []byte("1000")}), "seeking")
 		p.rest(ctx, 5*time.Second)
 		after, _ := l.bounds("in")
 		b, err := c.AcquireBlock(ctx, "out", 0)
