@@ -47,6 +47,8 @@ var rules = []struct {
 	{"ACloseGivesUpOnAStoppedSet", single, aCloseGivesUpOnAStoppedSet},
 	{"ACloseReportsLostAppends", single, aCloseReportsLostAppends},
 	{"EachCloseThatWaitsGetsTheOutcome", single, eachCloseThatWaitsGetsTheOutcome},
+	{"ABacklogAtAKeysLimitLeavesInSmallBatches", driftprooftest.Options{Servers: 1, Secure: true}, aBacklogAtAKeysLimitLeavesInSmallBatches},
+	{"FollowersLeaveRoomForOtherCalls", single, followersLeaveRoomForOtherCalls},
 	{"ACloseReportsAStoppedProducer", driftprooftest.Options{Servers: 1, Secure: true}, aCloseReportsAStoppedProducer},
 	{"AllRepeatedEventsAreCompared", single, allRepeatedEventsAreCompared},
 	{"ADifferentEventAfterTheSameHeaderIsRefused", single, aDifferentEventAfterTheSameHeaderIsRefused},

@@ -16,6 +16,8 @@ export const POLL_MS = 3000;
 const LONGEST_POSTPONEMENT_MS = 3000;
 /** More at once would keep the renewals from the event loop. Those that wait for news do not count. */
 const MOST_READS = 1024;
+/** Of those that wait. A door takes 4,096 calls on a connection. */
+const MOST_WAITING = 3000;
 
 /** Calls one cluster, at whichever of its doors works. */
 export class Doors {
@@ -24,6 +26,7 @@ export class Doors {
   /** A session was given up, and no large request has been answered since. */
   narrow = false;
   readonly #reads = new Turns(MOST_READS);
+  readonly #waiting = new Turns(MOST_WAITING);
 
   constructor(settings: Settings) {
     this.directory = new Directory(settings);
@@ -62,9 +65,10 @@ export class Doors {
   /** Sends a request, unchanged, until it is answered. Every call of the service is safe to repeat. */
   async call<T>(request: Request<T>, options: RequestOptions = {}): Promise<T> {
     const once = async () => this.ask(await this.watch.door(options.signal), request, options);
+    const turns = options.waitMs ? this.#waiting : this.#reads;
     for (let pauseMs = FIRST_PAUSE_MS, told = false; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       try {
-        return await (options.traffic === "reads" && !options.waitMs ? this.#reads.run(once, options.signal) : once());
+        return await (options.traffic === "reads" ? turns.run(once, options.signal) : once());
       } catch (error) {
         options.signal?.throwIfAborted(); // whatever else has gone wrong since
         if (error instanceof PostponedError) {

@@ -2,6 +2,8 @@ import { padded } from "./checks.js";
 
 /** What an event counts for besides its bytes. With it, a joined batch is within both limits on an append. */
 export const EVENT_COST = 16;
+/** Appends gather in pieces, which are joined when they are first sent. Only then is the door's credit known. */
+const PIECE_BYTES = 4 << 10;
 const JOINED_BYTES = 256 << 10;
 const NO_SUBJECTS: string[] = [];
 
@@ -50,6 +52,18 @@ export function partsOf({ shards = [] }: Batch): { shard: number; from: number; 
     else parts.push({ shard, from: i, to: i + 1 });
   }
   return parts;
+}
+
+function absorb(batch: Batch, { events, subjects, shards, cursor, size }: Append, made: number): void {
+  if (subjects) {
+    batch.subjects = padded(batch.subjects, batch.events.length);
+    for (const subject of subjects) batch.subjects.push(subject);
+  }
+  for (const event of events) batch.events.push(event);
+  if (shards) for (const shard of shards) batch.shards?.push(shard);
+  batch.cursor = cursor;
+  batch.size += size;
+  batch.made = made;
 }
 
 const endOf = (batch: Batch) => (batch.shards ? batch.seq : batch.seq + batch.events.length);
@@ -104,20 +118,13 @@ export class Outbox {
   }
 
   /** Joins appends that gather before the next request into one batch, which costs far less than one each. */
-  add({ events, subjects, shards, cursor, size }: Append): void {
+  add(append: Append): void {
+    const { events, subjects, shards, cursor, size } = append;
     const last = this.#batches.at(-1);
     const made = ++this.made;
     this.cursor = cursor;
-    if (last && !last.sent && last.size + size <= JOINED_BYTES) {
-      if (subjects) {
-        last.subjects = padded(last.subjects, last.events.length);
-        for (const subject of subjects) last.subjects.push(subject);
-      }
-      for (const event of events) last.events.push(event);
-      if (shards) for (const shard of shards) last.shards?.push(shard);
-      last.cursor = cursor;
-      last.size += size;
-      last.made = made;
+    if (last && !last.sent && last.size + size <= PIECE_BYTES) {
+      absorb(last, append, made);
     } else {
       const seq = this.next;
       const since = performance.now();
@@ -132,16 +139,26 @@ export class Outbox {
     return this.#flying < this.#batches.length && !(this.parked && this.#flying > 0);
   }
 
-  /** Returns the next batch to send. */
-  take(mark = 0n): Batch | undefined {
+  /** Returns the next batch to send. A door takes one whole, so it is joined only up to the credit. */
+  take(mark = 0n, credit = JOINED_BYTES): Batch | undefined {
     const batch = this.sendable ? this.#batches[this.#flying] : undefined;
     if (batch) {
+      if (!batch.sent) this.#join(batch, Math.min(credit, JOINED_BYTES));
       if (!batch.sent && endOf(batch) === batch.seq) batch.save = ++this.#saves;
       if (!batch.sent) batch.mark = mark;
       batch.sent = true;
       this.#flying++;
     }
     return batch;
+  }
+
+  #join(batch: Batch, most: number): void {
+    const from = this.#flying + 1;
+    let end = from;
+    for (let next = this.#batches[end]; next && batch.size + next.size <= most; next = this.#batches[++end]) {
+      absorb(batch, next, next.made);
+    }
+    if (end > from) this.#batches.splice(from, end - from);
   }
 
   /** Returns a batch as a request of gRPC has it. */

@@ -252,7 +252,7 @@ export class Pipeline {
     for (const outbox of this.#ready) {
       if (flight.cost >= room || flight.copies.length >= REQUEST_BATCHES) break;
       this.#ready.delete(outbox);
-      const batch = outbox.take(this.#flow.mark);
+      const batch = outbox.take(this.#flow.mark, room);
       if (!batch) continue;
       flight.copies.push({ outbox, batch, first: outbox.isFirst(batch) });
       flight.cost += costOf(batch);

@@ -7,7 +7,7 @@ import type { Abortable } from "./reads.js";
 import type { Settings } from "./settings.js";
 import { turn, turnIfDue } from "./slices.js";
 import { uncompared } from "./unreported.js";
-import { Condition, within } from "./waiting.js";
+import { Condition, sharedController, within } from "./waiting.js";
 
 // An event counts for its bytes and EVENT_COST. With that, a joined call is within both limits on a publish.
 const EVENT_COST = 32;
@@ -225,7 +225,7 @@ export class Producers {
   /** Those with unconfirmed events. */
   readonly busy = new Set<Producer>();
   readonly uploadingUntil = new Map<Producer, number>();
-  readonly #stop = new AbortController();
+  readonly #stop = sharedController();
   readonly signal = this.#stop.signal;
 
   /** They take no more events. */

@@ -23,6 +23,7 @@ _LONGEST_POSTPONEMENT = 3.0  # a call then asks again, since an operator can sho
 _DISCOVER_EVERY = 30.0
 # More at once would keep the renewals from the event loop. Those that wait for news do not count.
 _READS, _MOST_READS = ("Read", "Feed", "Describe"), 1024
+_MOST_WAITING = 3000  # of the reads that wait for new events; a door takes 4,096 calls on a connection
 _DOORS = pb.StatusRequest(doors_only=True)
 
 Reply = TypeVar("Reply", bound=Message)
@@ -32,7 +33,7 @@ class Doors:
     def __init__(self, access: Access, discover: bool, lease: float) -> None:
         self._directory, self._tasks = Directory(access, discover), Tasks()
         self.watch = Watch(self._directory, lease)
-        self._reads = asyncio.Semaphore(_MOST_READS)
+        self._reads, self._waiting = asyncio.Semaphore(_MOST_READS), asyncio.Semaphore(_MOST_WAITING)
         self.narrow = False  # a session was given up, and no large request has been answered since
 
     @property
@@ -64,9 +65,10 @@ class Doors:
     async def call(self, name: str, request: Message, reply: type[Reply], wait_ms: int = 0) -> Reply:
         """Send a request, unchanged, until it is answered. Every call is safe to repeat."""
         pause, told = FIRST_PAUSE, False
+        turns = self._waiting if wait_ms else self._reads
         while True:
             try:
-                async with self._reads if name in _READS and not wait_ms else contextlib.nullcontext():
+                async with turns if name in _READS else contextlib.nullcontext():
                     return reply.FromString(await self.ask(await self.watch.door(), name, request, wait_ms))
             except NoAnswerError:
                 pass

@@ -13,7 +13,8 @@ from .v1 import driftproof_pb2 as pb
 
 # What an event counts for besides its bytes. With it, a joined batch is within both limits on an append.
 EVENT_COST = 16
-_JOINED_BYTES = 256 << 10
+# Appends gather in pieces, which are joined when they are first sent. Only then is the door's credit known.
+_PIECE_BYTES, _JOINED_BYTES = 4 << 10, 256 << 10
 
 
 @dataclass(slots=True)
@@ -37,6 +38,13 @@ class Batch:
     def cost(self) -> int:
         """About what a door counts it for: its bytes, a head, and 32 for each event."""
         return 25 + len(self.cursor) + self.size + (32 - EVENT_COST) * len(self.events)
+
+    def absorb(self, later: "Batch") -> None:
+        self.events += later.events
+        if later.shards and self.shards is not None:
+            self.shards += later.shards
+        self.cursor, self.made = later.cursor, later.made
+        self.size += later.size
 
     def parts(self) -> Iterator[tuple[int, int, int]]:
         """Yield the shard, start and end of each run of a block's events. A save's sum covers them, on either way."""
@@ -84,7 +92,7 @@ class Outbox:
         self.cursor = cursor
         self.made += 1
         self.size += size
-        if self.waiting and not (last := self.waiting[-1]).sent and last.size + size <= _JOINED_BYTES:
+        if self.waiting and not (last := self.waiting[-1]).sent and last.size + size <= _PIECE_BYTES:
             last.events += events
             if shards and last.shards is not None:
                 last.shards += shards
@@ -95,10 +103,13 @@ class Outbox:
         if shards is None:
             self.next += len(events)
 
-    def take(self, mark: int) -> Copy:
-        """Return the next batch to send."""
+    def take(self, mark: int, credit: int = _JOINED_BYTES) -> Copy:
+        """Return the next batch to send. A door takes one whole, so it is joined only up to the credit."""
         batch, first = self.waiting.popleft(), not self.flying
         if not batch.sent:
+            most = min(credit, _JOINED_BYTES)
+            while self.waiting and batch.size + self.waiting[0].size <= most:
+                batch.absorb(self.waiting.popleft())
             batch.sent, batch.mark = True, mark
             if batch.end == batch.seq:
                 batch.save = self._saves = self._saves + 1

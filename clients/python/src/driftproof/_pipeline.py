@@ -198,7 +198,7 @@ class Pipeline:
             del self._ready[outbox]
             if not outbox.sendable:
                 continue
-            copies.append(copy := outbox.take(self._flow.mark))
+            copies.append(copy := outbox.take(self._flow.mark, room))
             cost += copy[1].cost
             if outbox.sendable:
                 self._ready[outbox] = None

@@ -31,6 +31,13 @@ public final class Joined {
     this.seq = seq;
   }
 
+  void absorb(Joined later) {
+    entries.addAll(later.entries);
+    cursor = later.cursor;
+    size += later.size;
+    made = later.made;
+  }
+
   public Outbox outbox() {
     return outbox;
   }

@@ -21,6 +21,12 @@ public final class Outbox {
   private static final int MAX_CURSOR_BYTES = 128;
   private static final int JOINED_BYTES = 256 << 10;
 
+  /**
+   * Appends gather in pieces, which are joined when they are first sent. Only then is the door's
+   * credit known.
+   */
+  private static final int PIECE_BYTES = 4 << 10;
+
   final boolean ofBlock;
   // Window explains these two.
   boolean parked;
@@ -138,7 +144,7 @@ public final class Outbox {
    */
   public void add(List<Entry> entries, ByteString cursor, int cost) {
     Joined last = waiting.peekLast();
-    if (last == null || last.sent || last.size + cost > JOINED_BYTES) {
+    if (last == null || last.sent || last.size + cost > PIECE_BYTES) {
       last = new Joined(this, next, entries);
       waiting.add(last);
     } else {
@@ -152,10 +158,22 @@ public final class Outbox {
     next = last.end();
   }
 
-  /** Returns the next batch to send, which is then bound to its numbers. */
+  /** Takes a batch with no regard to a credit. */
   public Joined take(long mark) {
+    return take(mark, JOINED_BYTES);
+  }
+
+  /**
+   * Returns the next batch to send, which is then bound to its numbers. A door takes one whole, so
+   * it is joined only up to the credit.
+   */
+  public Joined take(long mark, long credit) {
     Joined batch = waiting.remove();
     if (!batch.sent) {
+      long most = Math.min(credit, JOINED_BYTES);
+      while (!waiting.isEmpty() && batch.size + waiting.element().size <= most) {
+        batch.absorb(waiting.remove());
+      }
       batch.mark = mark;
       batch.save = batch.end() == batch.seq ? ++saves : 0;
     }

@@ -39,10 +39,14 @@ public final class Doors {
   /** More at once would keep the renewals from the loop. Those that wait for news do not count. */
   private static final int MOST_READS = 1024;
 
+  /** Of those that wait. A door takes 4,096 calls on a connection. */
+  private static final int MOST_WAITING = 3000;
+
   private final Network network;
   private final Directory directory;
   private final Watch watch;
   private final Turns reads = new Turns(MOST_READS);
+  private final Turns waiting = new Turns(MOST_WAITING);
 
   /** A session was given up, and no large request has been answered since. */
   private boolean narrow;
@@ -130,8 +134,8 @@ public final class Doors {
         Consumer<NoAnswer> failed = why -> turn.finish(() -> pause(why));
         Runnable go =
             () -> atDoor(turn, visit -> ask(turn, visit, rpc, request, waitMs, replied, failed));
-        if (waitMs == 0 && (rpc == Rpc.READ || rpc == Rpc.FEED || rpc == Rpc.DESCRIBE)) {
-          reads.take(turn, go);
+        if (rpc == Rpc.READ || rpc == Rpc.FEED || rpc == Rpc.DESCRIBE) {
+          (waitMs == 0 ? reads : waiting).take(turn, go);
         } else {
           go.run();
         }

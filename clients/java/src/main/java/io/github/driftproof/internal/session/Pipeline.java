@@ -176,7 +176,7 @@ final class Pipeline {
       ready.remove(outbox);
       if (outbox.isSendable()) {
         boolean oldest = !outbox.isFlying();
-        Joined batch = outbox.take(mark);
+        Joined batch = outbox.take(mark, room);
         copies.add(new Copy(batch, oldest));
         size += batch.cost();
       }
