@@ -7,13 +7,13 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is
@@ -27,32 +27,17 @@ func (s *set) export(ctx context.Context, tip Tip, through uint64, first firstKe
 			var ok bool
 			if r, ok = l.runs.Next(at); !ok {
 				return errMissing(at + 1)
-			} else if err := s.archiver.RestoreIfDamaged(ctx, r); err != nil { // what has been sent cannot be taken back for another try
-				return err
 			}
 			h, err = s.hold(ctx, r)
 			return err
 		})
 		if err == nil {
-			err = s.exportRun(ctx, r, s.within(ctx, r, h), Tip{at, tip.Overlaps}, through, first, add)
+			err = s.exportRun(ctx, r, h, Tip{at, tip.Overlaps}, through, first, add)
 			h.Release()
 			at = r.Through
 		}
 	}
-	if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
-		s.repairer.Suspect(failed)
-		return unavailable(err) // another node may have a sound copy
-	}
 	return err
-}
-
-// within returns a view of a handle, whose reads of an evicted index end with a context. Only the handle itself is released.
-func (s *set) within(ctx context.Context, r catalog.Run, h *catalog.Handle) *catalog.Handle {
-	if !h.InObject() {
-		return h
-	}
-	object := s.blocks(ctx, r, h, scan)
-	return &catalog.Handle{Reader: s.indexOf(ctx, h, object), File: io.NewSectionReader(object, h.IndexOffset(), h.File.Size())}
 }
 
 // Each part that is taken out of a run costs two passes through all of it. So a run that is larger than so many small groups, or 4 GiB, goes
@@ -60,14 +45,39 @@ func (s *set) within(ctx context.Context, r catalog.Run, h *catalog.Handle) *cat
 const splitGroups = 64
 
 // exportRun gives add what a run holds above after, through through. Merges go on during an export, so it may
-// hold more at either end.
-func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, tip Tip, through uint64, first firstKept,
+// hold more at either end. The caller waits only briefly for a run to begin, so all that takes long comes after that.
+func (s *set) exportRun(ctx context.Context, r catalog.Run, held *catalog.Handle, tip Tip, through uint64, first firstKept,
 	send func(func(io.Writer) (run.Info, error)) error) error {
-	after, blocks := tip.Index, &showingProgress{src: s.allBlocks(ctx, r, h), clock: s.cfg.Clock, last: s.cfg.Clock.Boot()}
+	after, out := tip.Index, &showingProgress{clock: s.cfg.Clock, last: s.cfg.Clock.Boot()}
+	ctx = archiver.WithProgress(ctx, out.show)
+	h, blocks := s.within(ctx, r, held, out), out.reader(s.allBlocks(ctx, r, held))
+	var restored *catalog.Handle
+	defer func() {
+		if restored != nil {
+			restored.Release()
+		}
+	}()
+	// What has been sent cannot be taken back for another try.
+	checkIndex := sync.OnceValue(func() error {
+		if !held.InObject() {
+			return nil
+		} else if err := s.archiver.RestoreIfDamaged(ctx, r); err != nil {
+			return err
+		} else if own, err := s.catalog.HoldWith(r, nil); err == nil {
+			restored, h = own, s.within(ctx, r, own, out)
+		}
+		return nil
+	})
 	add := func(write func(io.Writer) (run.Info, error)) error {
-		return send(func(dst io.Writer) (run.Info, error) {
-			blocks.dst = dst
-			return write(dst)
+		return send(func(dst io.Writer) (info run.Info, err error) {
+			out.begin(dst)
+			if err = checkIndex(); err == nil {
+				info, err = write(out)
+			}
+			if failed := out.end(); failed != nil { // the caller's own, for which no node is to blame
+				return info, failed
+			}
+			return info, s.exportElsewhere(ctx, err)
 		})
 	}
 	if r.After != after && !slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == after }) {
@@ -104,23 +114,24 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, t
 	return nil
 }
 
-const progressPause = 2 * time.Second
-
-// showingProgress makes an empty write now and then, for as long as blocks are read. A pass through a large run may give no
-// bytes for minutes, and the backup's caller would take that for a node that hangs.
-type showingProgress struct {
-	src   io.ReaderAt
-	dst   io.Writer
-	clock clock.Clock
-	last  clock.Instant
+// exportElsewhere leaves the backup to another node, which may have a sound copy, room for scratch files or sound memory.
+func (s *set) exportElsewhere(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	} else if failed, ok := errors.AsType[*run.Error](err); ok {
+		s.repairer.Suspect(failed)
+	}
+	return orElsewhere(ctx, fmt.Errorf("node %d: %w", s.cfg.ID, err))
 }
 
-func (p *showingProgress) ReadAt(b []byte, offset int64) (int, error) {
-	if now := p.clock.Boot(); now.Sub(p.last).Abs() >= progressPause {
-		p.last = now
-		_, _ = p.dst.Write(nil) // the run is not to blame for a failure, and the next write meets it too
+// within returns a view of a handle, whose reads of the index show progress, and end with a context if that is evicted.
+// Only the handle itself is released.
+func (s *set) within(ctx context.Context, r catalog.Run, h *catalog.Handle, out *showingProgress) *catalog.Handle {
+	if !h.InObject() {
+		return &catalog.Handle{Reader: h.Through(out.reader), File: h.File}
 	}
-	return p.src.ReadAt(b, offset)
+	object := out.reader(s.blocks(ctx, r, h, scan))
+	return &catalog.Handle{Reader: s.indexOf(ctx, h, object), File: io.NewSectionReader(object, h.IndexOffset(), h.File.Size())}
 }
 
 // unknownNext has every part keep the whole of each trimmed span that may begin in it. Any part may be the last that
@@ -128,9 +139,7 @@ func (p *showingProgress) ReadAt(b []byte, offset int64) (int, error) {
 func unknownNext(run.Span) wire.Seq { return math.MaxInt64 }
 
 func copyWhole(ctx context.Context, blocks *teeAt, r catalog.Run, h *catalog.Handle) error {
-	if err := h.Verify(ctx, blocks); blocks.failed != nil {
-		return blocks.failed
-	} else if err != nil {
+	if err := h.Verify(ctx, blocks); err != nil {
 		return err
 	}
 	if blocks.copied != h.IndexOffset() {
@@ -152,15 +161,14 @@ type teeAt struct {
 	src    io.ReaderAt
 	dst    io.Writer
 	copied int64
-	failed error // of dst, for which the run is not to blame
 }
 
 func (t *teeAt) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := t.src.ReadAt(b, offset)
 	if n == len(b) && offset == t.copied {
 		t.copied += int64(n)
-		if _, t.failed = t.dst.Write(b); t.failed != nil {
-			return 0, t.failed
+		if _, err := t.dst.Write(b); err != nil {
+			return 0, err
 		}
 	}
 	return n, err

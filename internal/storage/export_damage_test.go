@@ -63,7 +63,7 @@ func TestExportNoticesARunThatComesOutOtherwiseASecondTime(t *testing.T) {
 			_, err := write(&written)
 			return err
 		})
-		if (err != nil) != (fault != 0) {
+		if (err != nil) != (fault != 0) || err != nil && pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
 			t.Errorf("with the fault %d it gave %v", fault, err)
 		}
 	}

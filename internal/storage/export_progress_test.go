@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -74,4 +77,56 @@ func TestAnExportShowsProgressWhileItMakesARunASecondTime(t *testing.T) {
 			t.Errorf("nothing followed the run's last bytes (%v)", err)
 		}
 	}
+}
+
+// The caller waits only a few seconds for a run to begin, and then only while it sees progress.
+func TestAnExportBeginsBeforeItChecksAnEvictedIndex(t *testing.T) {
+	t.Parallel()
+	slow, begun := &crawling{}, atomic.Bool{}
+	bucket := &troubled{Bucket: archive.Folder{FS: newMem(9)}}
+	options := withBucket(bucket)
+	options.IndexCache, options.Locators.LeafRuns = 1, 1000
+	n := newNode(t, newHistory(5, 30), newMem(1), options)
+	n.shut()
+	n.clock = slow
+	n.open()
+	n.history.grow(300)
+	n.settle()
+	must(t, n.tryArchive(new(record), true))
+	n.until("the indexes are evicted", func() bool { return n.countRuns(n.isCached) == 0 })
+	_, err := n.header(n.runs()[0]) // which leaves it open
+	must(t, err)
+
+	type exporting struct{}
+	bucket.before.Store(new(func(ctx context.Context, request, _ string) error {
+		if ctx.Value(exporting{}) != nil && request == "get" {
+			if slow.reads.Add(1); !begun.Load() {
+				t.Error("the archive was read before the run began")
+			}
+		}
+		return nil
+	}))
+	var first firstWrite
+	errEnough := errors.New("one run is enough")
+	err = n.node.Set(0).Export(context.WithValue(t.Context(), exporting{}, true), Tip{Index: 1}, n.history.at(n.sealed), n.history.first,
+		func(write func(io.Writer) (run.Info, error)) error {
+			begun.Store(true)
+			first.reads = &slow.reads
+			_, err := write(&first)
+			return cmp.Or(err, errEnough)
+		})
+	if !errors.Is(err, errEnough) || first.after != 1 {
+		t.Errorf("the first sign came after %d reads (%v)", first.after, err)
+	}
+}
+
+// firstWrite notes how many reads came before it.
+type firstWrite struct {
+	reads *atomic.Int64
+	after int64
+}
+
+func (w *firstWrite) Write(b []byte) (int, error) {
+	w.after = cmp.Or(w.after, w.reads.Load())
+	return len(b), nil
 }

@@ -25,11 +25,11 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
+// cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed. Each node of a set is asked all the same.
 const cutTimeout = 30 * time.Second
 
 // A node that cannot seal, or is still copying, must leave time for the others. So each gets only exportPatience to begin,
-// and they are all asked up to exportRounds times.
+// and they are all asked up to exportRounds times for one run.
 const exportPatience, exportRounds = 5 * time.Second, 8
 
 // A node that falls silent for this long inside a run, as when its archive hangs, gives way to the next. That begins the run again,
@@ -141,10 +141,10 @@ func (r *Replica) takeBackup(ctx context.Context, commit func(context.Context, *
 		if has.Of(src.Set) >= t.manifest.Index {
 			return pb.Errorf(pb.Code_CODE_CONFLICT, "the log has not reached index %d", has.Of(src.Set))
 		}
-		exports[set] = r.startExport(ctx, src, has.Of(src.Set), first)
+		exports[set] = r.startExport(ctx, cutting.Done(), src, has.Of(src.Set), first)
 	}
 	for set, e := range exports {
-		if err := e.awaitReady(cutting); pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
+		if err := e.awaitReady(ctx); pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
 			return err
 		} else if err != nil {
 			return r.unavailable(fmt.Sprintf("cannot take a backup of set %d now: %v", set, err))
@@ -249,6 +249,12 @@ type export struct {
 	// These belong to the export's goroutine. out is set once it has its turn.
 	isReady bool
 	out     *backup.Writer
+	src     query.Source
+	first   func(wire.ShardID) wire.Seq
+	// The caller has the runs through has, and the backup those through after. If a node fails, the next goes on from there.
+	has, after uint64
+	// spare is how many more nodes may give way for their silence.
+	spare int
 }
 
 // awaitTurn says that the export is ready, and waits for its turn. Another node may get here after a wait that was cancelled.
@@ -268,54 +274,88 @@ func (e *export) awaitTurn(ctx context.Context) error {
 	}
 }
 
-func (r *Replica) startExport(ctx context.Context, src query.Source, after uint64, first func(wire.ShardID) wire.Seq) *export {
-	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
-	incremental := after > state.Origin
-	add := func(write func(io.Writer) (run.Info, error)) error {
-		if err := e.awaitTurn(ctx); err != nil {
-			return err
-		}
-		return e.out.Run(src.Set, func(w io.Writer) (run.Info, error) {
-			info, err := write(w)
-			if err == nil {
-				after = info.Through // if this node fails, the next goes on from here
-			}
-			return info, err
-		})
-	}
+// startExport asks a set's nodes for its runs. If none has begun when overdue closes, that round is the last.
+func (r *Replica) startExport(ctx context.Context, overdue <-chan struct{}, src query.Source, after uint64, first func(wire.ShardID) wire.Seq) *export {
+	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{}),
+		src: src, first: first, has: after, after: after, spare: len(sets.Nodes(src.State)) - 1}
 	r.tasks.Go(func() {
 		defer close(e.done)
-		spare := len(sets.Nodes(src.State)) - 1
-		for round, late := 0, true; late && round < exportRounds && (round == 0 || e.err != nil && ctx.Err() == nil); round++ {
-			late = false
-			e.err = r.controller.Nodes.Ask(ctx, src, false, func(h storage.History) error {
-				asking, giveUp := context.WithCancel(ctx)
-				defer giveUp()
-				patience := r.cfg.Clock.AfterFunc(exportPatience, giveUp)
-				defer patience.Stop()
-				begun := false
-				err := h.Export(asking, storage.Tip{Index: after, Overlaps: incremental}, src.At, first, func(write func(io.Writer) (run.Info, error)) error {
-					patience.Stop()
-					if begun = true; spare <= 0 {
-						return add(write)
-					}
-					return add(func(w io.Writer) (run.Info, error) {
-						patience.Reset(exportSilence)
-						defer patience.Stop()
-						return write(resetting{w, patience})
-					})
-				})
-				if err != nil && asking.Err() != nil && ctx.Err() == nil {
-					if late = true; begun {
-						spare--
-					}
-					return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "its nodes do not have all its runs yet")
-				}
+		for round := 1; ; round++ {
+			before, late := e.after, false
+			e.err = r.controller.Nodes.Ask(ctx, e.src, false, func(h storage.History) error {
+				silent, err := e.takeFrom(ctx, r.cfg.Clock, h)
+				late = late || silent
 				return err
 			})
+			if pb.CodeOf(e.err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
+				return
+			}
+			select {
+			case <-overdue:
+				late = late && e.isReady
+			default:
+			}
+			// A node that failed at an earlier run may have this one.
+			if r.followMembers(&e.src) || e.after != before {
+				round = 0
+			} else if !late || round == exportRounds {
+				return
+			}
 		}
 	})
 	return e
+}
+
+// followMembers gives a source the set's present nodes, and reports whether those have changed. They have all events of the earlier ones.
+func (r *Replica) followMembers(src *query.Source) (changed bool) {
+	before := sets.Nodes(src.State)
+	_ = r.peek(func(m *state.Machine) error {
+		if int(src.Set) < m.SetCount() {
+			src.State = m.SetState(src.Set)
+		}
+		return nil
+	})
+	return !slices.EqualFunc(before, sets.Nodes(src.State), func(a, b *pb.SetMember) bool {
+		return a.GetId() == b.GetId() && a.GetPeerAddr() == b.GetPeerAddr()
+	})
+}
+
+// takeFrom has one node go on with the export. silent says that it was given up for showing no progress.
+func (e *export) takeFrom(ctx context.Context, c clock.Clock, h storage.History) (silent bool, _ error) {
+	asking, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	patience := c.AfterFunc(exportPatience, giveUp)
+	defer patience.Stop()
+	begun := false
+	err := h.Export(asking, storage.Tip{Index: e.after, Overlaps: e.has > state.Origin}, e.src.At, e.first, func(write func(io.Writer) (run.Info, error)) error {
+		patience.Stop()
+		begun = true
+		if err := e.awaitTurn(ctx); err != nil {
+			return err
+		}
+		return e.out.Run(e.src.Set, func(w io.Writer) (run.Info, error) {
+			if e.spare > 0 {
+				patience.Reset(exportSilence)
+				defer patience.Stop()
+				w = resetting{w, patience}
+			}
+			info, err := write(w)
+			if err == nil {
+				e.after = info.Through
+			}
+			return info, err
+		})
+	})
+	switch {
+	case err != nil && asking.Err() != nil && ctx.Err() == nil:
+		if begun {
+			e.spare--
+		}
+		return true, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "its nodes do not have all its runs yet")
+	case pb.CodeOf(err) == pb.Code_CODE_CONFLICT && e.after != e.has: // this node has merged the place where another left off
+		return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return false, err
 }
 
 // resetting has a timer count only the time between writes, since a write waits for the backup's caller.

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -23,10 +25,28 @@ func (r *rig) backUp(w io.Writer) error {
 }
 
 func (h bentHistory) Export(ctx context.Context, after storage.Tip, at storage.At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
-	if err := h.beforeRead(ctx, 0); err != nil {
+	err := h.beforeRead(ctx, 0)
+	if err == nil {
+		return h.History.Export(ctx, after, at, first, add)
+	} else if !errors.Is(err, errAfterOneRun) {
 		return err
 	}
-	return h.History.Export(ctx, after, at, first, add)
+	return h.History.Export(ctx, after, at, first, func(write func(io.Writer) (run.Info, error)) error { return cmp.Or(add(write), err) })
+}
+
+var errAfterOneRun = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "it has given one run")
+
+func TestABackupAsksAgainForAsLongAsItGetsFurther(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	for seq := range wire.Seq(exportRounds + 2) {
+		r.append(l, seq+1, "x")
+		must(0, r.backUp(io.Discard)) // which ends a run
+	}
+	r.bent.Store(&bentHistory{beforeRead: func(context.Context, wire.Seq) error { return errAfterOneRun }})
+	var file bytes.Buffer
+	must(0, r.backUp(&file))
+	must(backup.Check(&file))
 }
 
 func TestABackupAsksAgainWhenANodeDoesNotBegin(t *testing.T) {

@@ -250,6 +250,13 @@ func (p *Places) CheckNotSilent(ctx context.Context) error {
 	return nil
 }
 
+type progressKey struct{}
+
+// WithProgress returns a context in which each read of an object that succeeds calls progressed, in any goroutine.
+func WithProgress(ctx context.Context, progressed func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, progressed)
+}
+
 // object reads an object wherever it now is.
 type object struct {
 	places *Places
@@ -269,6 +276,9 @@ func (o object) ReadAt(b []byte, offset int64) (n int, failure error) {
 	}
 	for _, at := range all {
 		if n, err = at.Reader(o.ctx, o.name, o.size, o.scan).ReadAt(b, offset); err == nil || errors.Is(err, io.EOF) {
+			if progressed, ok := o.ctx.Value(progressKey{}).(func()); ok {
+				progressed()
+			}
 			return n, err
 		} else if failure == nil || errors.Is(failure, fs.ErrNotExist) {
 			failure = err

@@ -49,6 +49,28 @@ func TestABackupOfSeveralSetsUnderLoadIsRestored(t *testing.T) {
 }
 
 func TestABackupOutlivesTheStorageNodeThatItComesFrom(t *testing.T) {
+	backUpSetAcross(t, func(c cluster) {
+		for _, n := range c.Sets[0] {
+			n.Kill()
+			check(t, n.Start(deadline(t)))
+			c.healthy()
+		}
+	})
+}
+
+func TestABackupOutlivesTheRemovalOfTheSetThatItComesFrom(t *testing.T) {
+	backUpSetAcross(t, func(c cluster) {
+		c.set("resume", "0")
+		c.set("drain", "1")
+		c.set("remove", "1")
+		for _, n := range c.Sets[0] {
+			n.Kill()
+		}
+	})
+}
+
+// backUpSetAcross has something happen while a set's node is sending a backup, and restores that.
+func backUpSetAcross(t *testing.T, meanwhile func(cluster)) {
 	c := startSets(t, local.Config{StorageSets: 1})
 	c.addSet(c.Sets[0])
 	c.set("drain", "0")
@@ -72,11 +94,7 @@ func TestABackupOutlivesTheStorageNodeThatItComesFrom(t *testing.T) {
 	var taken bytes.Buffer
 	_, err = io.CopyN(&taken, resp.Body, 3<<20)
 	check(t, err)
-	for _, n := range c.Sets[0] {
-		n.Kill()
-		check(t, n.Start(deadline(t)))
-		c.healthy()
-	}
+	meanwhile(c)
 	_, err = io.Copy(&taken, resp.Body)
 	if check(t, err); resp.Trailer.Get(backup.ErrorTrailer) != "" {
 		t.Fatal(resp.Trailer)
