@@ -147,6 +147,7 @@ The last column marks each entry whose design has been replaced since.
 | [archive-checks](archive-checks.md) | When to trust that the archive has a run | In part, by [archive-address](archive-address.md): how a set knows its archive |
 | [s3-library](s3-library.md) | Keeping one S3 library of two | |
 | [archive-address](archive-address.md) | Recording where the archive is, and moving it | |
+| [local-work-first](local-work-first.md) | What goes on while the archive is down or silent | |
 | [keeping-up-with-the-archive](keeping-up-with-the-archive.md) | Why the archive fell behind at full size, and what bounds each target for age | |
 | [a-year-of-objects](a-year-of-objects.md) | Writing, listing and expiring a year of history, with its roofline, and what still grows | |
 | [searching-before-a-loss](searching-before-a-loss.md) | The places that are searched before events count as lost, moved or erased | |

@@ -16,8 +16,16 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
-// switches turn a bucket off, or only its deletions.
-type switches struct{ off, keeps atomic.Bool }
+// switches turn a bucket off, or only its deletions. With silent, it then gives no answer.
+type switches struct{ off, keeps, silent atomic.Bool }
+
+func (s *switches) failure(ctx context.Context) error {
+	if s.silent.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return errOff
+}
 
 type switched struct {
 	archive.Bucket
@@ -28,28 +36,28 @@ var errOff = errors.New("the store is down")
 
 func (s switched) Get(ctx context.Context, name string, b []byte, offset int64) error {
 	if s.off.Load() {
-		return errOff
+		return s.failure(ctx)
 	}
 	return s.Bucket.Get(ctx, name, b, offset)
 }
 
 func (s switched) List(ctx context.Context) ([]string, error) {
 	if s.off.Load() {
-		return nil, errOff
+		return nil, s.failure(ctx)
 	}
 	return s.Bucket.List(ctx)
 }
 
 func (s switched) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	if s.off.Load() {
-		return errOff
+		return s.failure(ctx)
 	}
 	return s.Bucket.Put(ctx, name, data)
 }
 
 func (s switched) Delete(ctx context.Context, name string) error {
 	if s.off.Load() || s.keeps.Load() {
-		return errOff
+		return s.failure(ctx)
 	}
 	return s.Bucket.Delete(ctx, name)
 }

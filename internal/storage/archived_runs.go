@@ -24,11 +24,8 @@ func (s *set) mayRecord(r catalog.Run) bool {
 }
 
 // comingFromLedger returns the end of the old archived runs while the node has yet to record them, and otherwise 0. It records the oldest first.
-// Meanwhile it asks no peer for that stretch, whose list is long, unless the archive fails: a replacement must not wait for that.
+// Meanwhile it asks no peer for that stretch, whose list is long. If the archive fails, doWithoutArchive ends that.
 func (s *set) comingFromLedger() uint64 {
-	if s.recordFails.Load() {
-		return 0
-	}
 	if old := archiver.Old(s.archiver.Committed()); len(old) > 0 && old[len(old)-1].Through > s.recorded.Load() && s.mayRecord(old[len(old)-1]) {
 		return old[len(old)-1].Through
 	}
@@ -56,18 +53,20 @@ func (a archivedSet) Record(ctx context.Context, committed catalog.Runs) error {
 // RecordLost gives the node what its peers have of a run, so that a change of members can end. If none has even an empty file, an operator is
 // accepting the loss. See journal/bugs/lost-object-with-no-index-holds-up-a-replacement.md.
 func (a archivedSet) RecordLost(ctx context.Context, r catalog.Run) error {
-	if !a.s.mayRecord(r) || len(a.s.salvager.Set.LastCopies()) > 0 { // it would drop those bundles for the run
+	// It would drop the last copies of bundles for the run.
+	if s := a.s; !s.mayRecord(r) || len(s.salvager.Set.LastCopies()) > 0 || !s.isOnlyNamedAt(ctx, s.peers(), r) {
 		return nil
 	}
-	named := false
+	return a.s.recordArchived(catalog.Runs{r})
+}
+
+// isOnlyNamedAt reports whether one of some peers has an empty file for a run, and all have said that they have no more.
+func (s *set) isOnlyNamedAt(ctx context.Context, peers []*pb.Member, r catalog.Run) (named bool) {
 	ask := rpc.Call{Type: typeCheckUnindexed, Result: func(b []byte) error {
 		named = named || len(b) > 0
 		return nil
 	}}
-	if slices.ContainsFunc(a.s.peers(), func(peer *pb.Member) bool { return a.askAbout(ctx, peer, ask, r.Info) != nil }) || !named {
-		return nil
-	}
-	return a.s.recordArchived(catalog.Runs{r})
+	return !slices.ContainsFunc(peers, func(peer *pb.Member) bool { return archivedSet{s}.askAbout(ctx, peer, ask, r.Info) != nil }) && named
 }
 
 // checkUnindexed answers typeCheckUnindexed.

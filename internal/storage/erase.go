@@ -187,11 +187,11 @@ func (r round) erase() error {
 	var failure error
 	var turn uploadTurn
 	trims, began, patching := sync.OnceValue(r.copyTrims), r.cfg.Clock.Now(), false
-	for _, in := range r.settled() {
+	for _, in := range localFirst(r.settled()) {
 		if in.Archived && (!inArchive || patching) || turn.skips(in) || r.erasure.isClean(index, in.Info) || r.archiver.IsPatched(in.Info) || r.ctx.Err() != nil || trims() == nil {
 			continue
 		}
-		err := r.cleanRun(index, in, trims())
+		err := r.visit(func() error { return r.cleanRun(index, in, trims()) }, in)
 		if patching = patching || errors.Is(err, errAwaitsPatches) || r.archiver.IsPatched(in.Info) && r.cfg.Clock.Now().Sub(began) >= patchesFor; !errors.Is(err, errAwaitsPatches) {
 			failure = cmp.Or(failure, turn.note(r.set, err))
 		}

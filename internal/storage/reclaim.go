@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -68,7 +69,11 @@ func (r round) reclaim() error {
 	}
 	local, settled := r.layout.Load().listing.Local, r.settled()
 	local = slices.DeleteFunc(slices.Clone(local), func(in catalog.Run) bool { own, _ := settled.Next(in.After); return own != in })
-	r.repairer.ReassembleTrimmed(r.ctx, among(settled, local, r.archiver.Unread()), r.First, r.Last, r.Lead)
+	damaged := slices.DeleteFunc(r.archiver.Unread(), func(in catalog.Run) bool {
+		failed := r.archiver.Failure(in)
+		return !r.Lead || failed == nil || !archiver.IsDamage(failed) || !r.mayVisit(in)
+	})
+	r.repairer.ReassembleTrimmed(r.ctx, among(settled, local, damaged), r.First, r.Last, r.Lead)
 	local, archived := slices.DeleteFunc(local, func(in catalog.Run) bool { return in.Events == 0 }), r.archivedToEstimate(settled)
 	r.estimates.forgetAllBut(settled)
 	short := !r.hasRoom(mergeReserve)
@@ -101,11 +106,14 @@ func (r round) rewriteDue(due catalog.Runs, short bool) (left bool, _ error) {
 	for ; len(due) > 0 && r.ctx.Err() == nil && r.cfg.Clock.Now().Sub(began) < roundLasts; due = due[1:] {
 		if turn.skips(due[0]) {
 			continue
-		} else if c := r.claim(due[:1]); c != nil {
-			_, err := r.shrink(c, due[0], r.First)
-			r.release(c)
-			failure = cmp.Or(failure, turn.note(r.set, err))
 		}
+		failure = cmp.Or(failure, turn.note(r.set, r.visit(func() (err error) {
+			if c := r.claim(due[:1]); c != nil {
+				defer r.release(c)
+				_, err = r.shrink(c, due[0], r.First)
+			}
+			return err
+		}, due[0])))
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, true)
 	}
 	return len(due) > 0 || turn.waits, failure
@@ -140,12 +148,10 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 		stale = stale[:2*oldestPerRound]
 	}
 	var ids []wire.ShardID
-	var outage bool // which is not met once for each run
 	for _, in := range stale {
 		e := known.byRun[in.Info]
-		if e.turn = known.turns; e.sample == nil && r.ctx.Err() == nil && !outage {
-			err := r.drawSample(in, e)
-			failure, outage = cmp.Or(failure, err), in.Archived && mayBeOutage(err)
+		if e.turn = known.turns; e.sample == nil && r.ctx.Err() == nil {
+			failure = cmp.Or(failure, r.drawSample(in, e))
 		}
 		for _, event := range e.sample {
 			ids = append(ids, event.Shard)
@@ -157,10 +163,7 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 	for _, in := range stale {
 		e := known.byRun[in.Info]
 		e.count(r.Trims, clock.Steady(r.cfg.Clock).Now())
-		if !outage {
-			err := r.countIfClose(in, e)
-			failure, outage = cmp.Or(failure, err), in.Archived && mayBeOutage(err)
-		}
+		failure = cmp.Or(failure, r.countIfClose(in, e))
 	}
 	return failure
 }
@@ -171,7 +174,7 @@ func (r round) countIfClose(in catalog.Run, e *estimate) error {
 	if e.isDue(false) || 4*e.dead < len(e.sample) || e.dead <= e.countedAt || e.lastTrim == 0 || r.ctx.Err() != nil {
 		return nil
 	}
-	return r.withIndex(r.ctx, in, func(h *catalog.Handle) error {
+	return r.visitIndex(in, func(h *catalog.Handle) error {
 		kept, err := h.KeptBytes(r.First)
 		if err == nil {
 			e.half, e.countedAt = 2*kept <= h.IndexOffset(), e.dead
@@ -181,7 +184,7 @@ func (r round) countIfClose(in catalog.Run, e *estimate) error {
 }
 
 func (r round) drawSample(in catalog.Run, e *estimate) error {
-	return r.withIndex(r.ctx, in, func(h *catalog.Handle) (err error) {
+	return r.visitIndex(in, func(h *catalog.Handle) (err error) {
 		e.indexBytes = in.Bytes - h.IndexOffset()
 		e.sample, err = h.Sample(sampleSize)
 		return err
@@ -216,13 +219,15 @@ func (r round) mergeSparse(looked catalog.Runs) (failure error) {
 			slices.ContainsFunc(group, func(in catalog.Run) bool { return !r.mayRewrite(in) }) {
 			continue
 		}
-		if c := r.claim(group); c != nil {
-			if r.hasRoomBeside(c, c.bytes+mergeReserve) {
-				_, err := r.rewrite(r.ctx, group, group[0].Level+1, r.First)
-				failure = cmp.Or(failure, err)
+		failure = cmp.Or(failure, r.visit(func() (err error) {
+			if c := r.claim(group); c != nil {
+				defer r.release(c)
+				if r.hasRoomBeside(c, c.bytes+mergeReserve) {
+					_, err = r.rewrite(r.ctx, group, group[0].Level+1, r.First)
+				}
 			}
-			r.release(c)
-		}
+			return err
+		}, group...))
 	}
 	return failure
 }

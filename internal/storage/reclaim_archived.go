@@ -63,9 +63,10 @@ func (r round) expireGroups(due catalog.Runs, began clock.Instant) (rest catalog
 		}
 		done := r.cfg.Clock.Now().Sub(began) >= roundLasts // the next round sees to it
 		if !done && trims() != nil {
-			var err error
-			done, err = r.expireGroup(group, trims())
-			failure = cmp.Or(failure, err)
+			failure = cmp.Or(failure, r.visit(func() (err error) {
+				done, err = r.expireGroup(group, trims())
+				return err
+			}, group...))
 		}
 		if done {
 			rest = slices.DeleteFunc(rest, func(in catalog.Run) bool { return slices.Contains(group, in) })

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -116,5 +118,53 @@ func TestAFeedThatNeedsNoArchivedEventDoesNotWaitForTheArchive(t *testing.T) {
 	}
 	if len(got.events) != 1 {
 		t.Errorf("it gave %d events", len(got.events))
+	}
+}
+
+func TestRunsOnTheDiskAreRewrittenWhileTheArchiveIsSilent(t *testing.T) {
+	t.Parallel()
+	for name, job := range map[string]Job{"after a trim": JobReclaim, "for an erasure": JobErase} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bucket := &troubled{Bucket: archive.Folder{FS: newMem(9)}}
+			options := withBucket(bucket)
+			options.IndexCache, options.Locators.LeafRuns = 1, 1000
+			n := newNode(t, newHistory(5, 30), newMem(1), options)
+			n.history.grow(300)
+			n.settle()
+			must(t, n.tryArchive(new(record), true))
+			n.until("the indexes are evicted", func() bool { return n.countRuns(n.isCached) == 0 })
+			bucket.before.Store(new(func(ctx context.Context, _, _ string) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}))
+			n.shut()
+			n.open()
+			n.history.grow(60)
+			n.history.cut()
+			n.seal()
+			for id := range wire.ShardID(len(n.history.streams)) {
+				_, next := n.bounds(id)
+				n.history.trim(id, next)
+			}
+			n.apply()
+			trims := Trims{First: n.history.first, Last: n.history.lastTrim(), Lead: true, Streams: len(n.history.streams)}
+			if job == JobErase {
+				trims.Erase, n.voter.erasure = trims.Last, &pb.ErasureState{Index: trims.Last}
+				n.poll()
+			}
+			onDisk := func(r catalog.Run) bool { return !r.Archived && r.Events > 0 }
+			if n.countRuns(onDisk) == 0 {
+				t.Fatal("no events are on the disk")
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second) // a read of the archive is tried for a minute
+			defer cancel()
+			for n.countRuns(onDisk) > 0 && ctx.Err() == nil {
+				_ = n.node.Set(0).Tidy(ctx, n.history.at(n.sealed), job, trims) // it fails for the archived runs
+			}
+			if ctx.Err() != nil {
+				t.Errorf("a round waits for the archive, and %d runs on the disk keep their events", n.countRuns(onDisk))
+			}
+		})
 	}
 }

@@ -54,6 +54,7 @@ type round struct {
 	ctx context.Context
 	// The caller's log agrees with the ledger through this cut, for as long as the node has this incarnation.
 	through, incarnation uint64
+	archive              *archiveVisit
 }
 
 func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
@@ -62,7 +63,7 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 	}
 	s.jobs[job].Lock()
 	defer s.jobs[job].Unlock()
-	r := round{set: s, Trims: trims, ctx: ctx, through: sealed.Index, incarnation: s.node.incarnation.Load()}
+	r := round{set: s, Trims: trims, ctx: ctx, through: sealed.Index, incarnation: s.node.incarnation.Load(), archive: new(archiveVisit)}
 	if !s.hasCut(sealed) {
 		return errNotAllowed
 	}
@@ -73,7 +74,9 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 		return r.reclaim()
 	case JobMergeWindows:
 		r.repairer.TakeStandIns(ctx, r.through)
-		r.repairer.MendObjects(ctx)
+		if r.mayVisit(r.archiver.DamagedInIndex()...) {
+			r.repairer.MendObjects(ctx)
+		}
 	}
 	return r.mergeAll(uint8(job - JobMergeWindows))
 }

@@ -22,4 +22,4 @@ The same.
 
 ## Test
 
-`TestANewDiskCopiesItsPeersIndexesWhileTheArchiveIsDown` in `internal/storage`.
+`TestANewDiskCopiesItsPeersIndexesWhileTheArchiveIsDown` in `internal/storage`, and `TestADeadNodeIsReplacedWhileALargeArchiveIsDown` in `internal/server`.

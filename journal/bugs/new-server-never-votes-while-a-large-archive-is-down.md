@@ -14,7 +14,8 @@ A new node takes all but the newest 32 archived runs from its ledger, and meanwh
 
 ## Fix
 
-While that listing fails, the node copies from its peers, as release 0.6.0 did.
+While that listing fails, or the archive gives no answer for 6 s, the node copies from its peers, as release 0.6.0 did. Where all peers that answer have evicted an index, it takes the name alone, as they have.
+The first fix had neither the 6 s nor the names, so it still hung with a silent store or with evicted indexes. See [the rule](../local-work-first.md).
 
 ## Cost
 
@@ -22,4 +23,4 @@ During an outage a new node copies its peers' files of the archived runs, which 
 
 ## Test
 
-`TestANewDiskCopiesItsPeersIndexesWhileTheArchiveIsDown` in `internal/storage`.
+`TestANewDiskCopiesItsPeersIndexesWhileTheArchiveIsDown` in `internal/storage`. `TestANewServerVotesWhileALargeArchiveIsDown` and `TestANewServerVotesWhileAnArchiveWithEvictedIndexesIsSilent` in `internal/server`.

@@ -14,12 +14,13 @@ The search for the time ended at the first probe that failed, and its early prob
 
 ## Fix
 
-After a failed probe the search goes on among the later events. It fails only if the answer may lie at or before the last one that failed. `group seek --since` has a search of its own, which still needs the archive.
+The search first looks just after the archived runs. An event of any stream there that is early enough shows that they are all too early, and then nothing is asked of the archive. `group seek --since` does the same.
+After a failed probe, as of a lost object, a read's search also goes on among the later events, and fails only if the answer may lie at or before that one. See [the rule](../local-work-first.md).
 
 ## Cost
 
-None while every probe succeeds.
+A read from a time takes one or two more small pages from the disks, if its sets have an archive. One from a recent time no longer sends any request to the archive.
 
 ## Test
 
-`TestAReadFromARecentTimeNeedsNoArchive` in `internal/server`.
+`TestAReadFromARecentTimeNeedsNoArchive` and `TestARecentTimeIsFoundWhileTheArchiveIsDown` in `internal/server`.

@@ -14,12 +14,13 @@ A round of reclaiming sampled the archived runs first. Each failed after seconds
 
 ## Fix
 
-The local runs go first, and each kind has a round's time to itself. Sampling stops at the first failure that may be an outage.
+The local runs go first, and each kind has a round's time to itself. A round leaves the archived runs alone if the archive is silent for 6 s, or once failed reads have taken 5 s, since the next trim waits for its end.
+An erasure and the mending of objects follow [the rule](../local-work-first.md) too.
 
 ## Cost
 
-A round may last twice as long.
+A round may last twice as long. One that has work in the archive sends one more small request.
 
 ## Test
 
-`TestALocalRunIsReclaimedBeforeTheArchiveIsAsked` in `internal/storage`.
+`TestALocalRunIsReclaimedBeforeTheArchiveIsAsked` and `TestRunsOnTheDiskAreRewrittenWhileTheArchiveIsSilent` in `internal/storage`.

@@ -25,7 +25,7 @@ type searchKey struct {
 // timeSearch finds the last event before the first that has a time label or a later one. A feed that begins just after that
 // event meets the marks of any trimmed events which may have been late enough.
 //
-// It makes up to three passes over a stretch of the log, each through one set after another.
+// It makes up to four passes over a stretch of the log, each through one set after another.
 type timeSearch struct {
 	turn  chan struct{} // guards the rest
 	since int64
@@ -36,6 +36,9 @@ type timeSearch struct {
 	// sure, in a stretch whose labels are not in order, is the index through which even the freed events were too early.
 	sure   uint64
 	doubts doubts
+
+	// archived is where the archived runs ended when the stretch was begun.
+	archived uint64
 
 	stretch state.Stretch
 	pass    pass
@@ -62,6 +65,8 @@ type pass int
 
 const (
 	noPass pass = iota
+	// passRecent looks just after the archived runs for an event as passBound does. The other passes then need none of those runs.
+	passRecent
 	// passBound bisects for an event that is so early that none before it can be late enough.
 	passBound
 	// passScan reads on from there to the first event that is late enough.
@@ -86,6 +91,9 @@ func (f *feedPage) placeAtTime(start state.Start) error {
 	}
 	if s.pass == passScan && !s.stretch.Known && s.stretch.After < f.surveyed { // the leader's survey has made the scan needless
 		s.pass, s.found = noPass, false
+	}
+	if s.pass == noPass {
+		s.archived = f.archivedThrough(f.sources)
 	}
 	for s.goOn(f.stretches, len(f.sources)) {
 		if passed, err := f.probeSet(s.set, s.probe); err != nil {
@@ -134,10 +142,12 @@ func (s *timeSearch) goOn(stretches []state.Stretch, sets int) bool {
 				return false
 			}
 			if s.stretch, s.through = stretches[0], stretches[0].Through; s.stretch.Known {
-				s.begin(passBound)
+				s.begin(passRecent)
 			} else {
 				s.begin(passScan)
 			}
+		case s.pass == passRecent && (s.set == sets || s.early.Index >= s.archived):
+			s.begin(passBound)
 		case s.set < sets && s.floor() < s.late:
 			return true
 		case s.set < sets:
@@ -159,6 +169,8 @@ func (s *timeSearch) begin(p pass) { s.pass, s.set, s.late, s.middle = p, 0, s.t
 // floor returns the index through which the pass has nothing to learn.
 func (s *timeSearch) floor() uint64 {
 	switch {
+	case s.pass == passRecent:
+		return s.archived
 	case s.pass != passScan:
 		return s.early.Index
 	case s.middle != 0:
@@ -171,7 +183,7 @@ func (s *timeSearch) floor() uint64 {
 func (s *timeSearch) probe(ctx context.Context, h storage.History, at storage.At) error {
 	if s.middle == 0 {
 		from := s.floor()
-		if s.pass != passScan && !s.sparse {
+		if s.pass != passScan && s.pass != passRecent && !s.sparse {
 			from += (s.late - from) / 2
 		}
 		s.middle, s.at, s.pages = from, place{After: from}, 0

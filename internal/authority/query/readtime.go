@@ -63,12 +63,18 @@ func (a Call) passEarly(ctx context.Context, s stream, first wire.Seq, since int
 	if !in.Known && in.After <= state.Origin {
 		return first, false, nil
 	}
+	early := func(e storage.Event) bool {
+		return e.Index <= in.After || in.Known && e.Index <= in.Through && e.UnixMilli < since-in.Disorder
+	}
+	if archived := a.archivedThrough(s.eventSources); archived != 0 && archived < in.Through {
+		first = min(max(first, a.passArchived(ctx, s, archived, early)), s.end)
+	}
 	var late wire.Seq
 	first, err := a.searchWith(ctx, s, first, s.end, guesser{unixMilli: since - in.Disorder}, func(e storage.Event) bool {
 		if e.UnixMilli >= since {
 			late = e.Seq
 		}
-		return e.Index <= in.After || in.Known && e.Index <= in.Through && e.UnixMilli < since-in.Disorder
+		return early(e)
 	})
 	return first, first == late, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // askMajorityToFind fails unless enough peers to make a majority with this node find a run's object.
@@ -65,6 +66,13 @@ func (ar *Archiver) checkAnswers(ctx context.Context) error {
 		return err
 	}
 	return ar.checkUploadsGo(ctx, at)
+}
+
+// CheckAnswersSoon fails within seconds unless the archive is there. A read takes a minute to find out that it is silent.
+func (ar *Archiver) CheckAnswersSoon(ctx context.Context) error {
+	ctx, cancel := clock.WithTimeout(ctx, ar.cfg.Clock, 2*leftPatience)
+	defer cancel()
+	return ar.checkAnswers(ctx)
 }
 
 // errUnsound marks an object that this node could not read whole, for whatever reason.

@@ -1,0 +1,105 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// moreThanTheNewest runs are more than those whose indexes a new node always asks its peers for.
+const moreThanTheNewest = 36
+
+func TestADeadNodeIsReplacedWhileALargeArchiveIsDown(t *testing.T) {
+	for _, evicted := range []bool{false, true} {
+		t.Run(fmt.Sprint("evicted=", evicted), func(t *testing.T) {
+			c, _, store := startWithAttachedArchive(t, true)
+			if c.archiveRuns(moreThanTheNewest, c.holders); evicted {
+				c.evictEverywhere()
+			}
+			c.replaceDeadInOutage(store)
+			c.until("the new node has all that is on disks", func() bool {
+				status, err := c.client.Admin().Status(c.ctx)
+				return err == nil && len(status.Sets) > 1 && slices.ContainsFunc(status.Sets[1].Nodes, func(n driftproof.StorageNodeStatus) bool {
+					isOld := slices.ContainsFunc(c.holders, func(old *local.Node) bool { return old.ID == n.ID })
+					return !isOld && strings.HasSuffix(n.Problem, sets.OnlyArchive)
+				})
+			})
+			store.off.Store(false)
+			c.awaitHealth()
+			c.readBack()
+		})
+	}
+}
+
+func TestANewServerVotesWhileALargeArchiveIsDown(t *testing.T) {
+	c, _, store := startWithAttachedArchive(t, false)
+	c.archiveRuns(moreThanTheNewest, c.holders)
+	store.off.Store(true)
+	fresh := c.addServer()
+	if indexes := c.files(fresh, "*.index"); len(indexes) < moreThanTheNewest || !c.hasIndex(fresh) {
+		t.Errorf("it votes with only these of the indexes that its peers have: %v", indexes)
+	}
+}
+
+func TestANewServerVotesWhileAnArchiveWithEvictedIndexesIsSilent(t *testing.T) {
+	c, _, store := startWithAttachedArchive(t, false)
+	c.archiveRuns(moreThanTheNewest, c.holders)
+	c.evictEverywhere()
+	store.silent.Store(true)
+	store.off.Store(true)
+	c.whileStopped(func(*local.Node) {}) // which empties the caches
+	c.addServer()
+}
+
+func TestARecentTimeIsFoundWhileTheArchiveIsDown(t *testing.T) {
+	c, _, store := startWithAttachedArchive(t, false)
+	c.archiveRuns(4, c.holders)
+	busy, back, quiet := c.leases[0], c.leases[1], c.leases[2]
+	c.leases = c.leases[3:] // so that all their events are archived
+	c.archiveRuns(len(c.files(c.holders[0], "0*-L*"))+2, c.holders)
+	store.off.Store(true)
+	c.whileStopped(func(*local.Node) {}) // which empties the caches
+	// The first stream has events on the disks on both sides of the time, the second only later ones, and the third none.
+	appendTo := func(l *driftproof.Lease) driftproof.Seq {
+		seq := l.Next()
+		_, err := l.Append(nil, scan(l.Shard(), seq))
+		c.check(err)
+		return seq
+	}
+	appendTo(busy)
+	time.Sleep(500 * time.Millisecond)
+	since := time.Now()
+	time.Sleep(5 * time.Millisecond) // labels count milliseconds
+	want := map[string][]driftproof.Seq{busy.Shard(): {appendTo(busy), appendTo(busy)}, back.Shard(): {appendTo(back)}, quiet.Shard(): nil}
+	ctx, cancel := context.WithTimeout(c.ctx, 40*time.Second)
+	defer cancel()
+	for shard, want := range want {
+		var got []driftproof.Seq
+		for e, err := range c.client.Read(ctx, shard, driftproof.ReadOptions{Since: since}) {
+			c.check(err)
+			got = append(got, e.Seq)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s gave the events %v, and not %v", shard, got, want)
+		}
+	}
+	c.check(c.client.Admin().PutGroup(ctx, driftproof.Group{Name: "g", Prefix: "a/", Shares: 1}))
+	c.check(c.client.Admin().Seek(ctx, "g", driftproof.SeekOptions{Since: since}))
+	var got []driftproof.Seq
+	c.consume("g", driftproof.PageOptions{}, func(page driftproof.FeedPage, err error) {
+		c.check(err)
+		for _, e := range page.Events {
+			got = append(got, e.Seq)
+		}
+	})
+	if !slices.Equal(got, want[busy.Shard()]) {
+		t.Errorf("the group got the events %v, and not %v", got, want[busy.Shard()])
+	}
+}
