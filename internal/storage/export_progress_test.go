@@ -104,7 +104,7 @@ func TestAnExportBeginsBeforeItChecksAnEvictedIndex(t *testing.T) {
 				t.Error("the archive was read before the run began")
 			}
 		}
-		return nil
+		return ctx.Err()
 	}))
 	var first firstWrite
 	errEnough := errors.New("one run is enough")
