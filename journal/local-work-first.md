@@ -14,7 +14,10 @@ It takes old archived runs by name from its ledger, if the archive lists a secon
 | The same, and take the name alone where every peer that answers has only that | Chosen. A peer evicts an index only once the archive has it twice, which is what the listing would have shown |
 
 A task of its own does this, since the archiver's round may hang. It asks each peer about each run that the node lacks, and records 4,096 at a time. It was not timed at a year's size.
-It takes no name while the node has the last copies of some bundles, which it would drop for the run. The node still is not complete until it has opened the objects, so no node that answers is dropped on its word.
+A node that comes back with old bundles takes no name, since it would drop them for the run, and they may be its last copy. At first that held for every node with a bundle of a sealed window.
+A new node has those as soon as appends go on, so one run of the test hung. The test now appends throughout, and a node that began empty is exempt until it has first caught up.
+
+The node still is not complete until it has opened the objects, so no node that answers is dropped on its word.
 
 ## Rounds of upkeep
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +24,15 @@ func TestADeadNodeIsReplacedWhileALargeArchiveIsDown(t *testing.T) {
 			if c.archiveRuns(moreThanTheNewest, c.holders); evicted {
 				c.evictEverywhere()
 			}
+			var writer sync.WaitGroup
+			writing, stop := context.WithCancel(c.ctx)
+			defer writer.Wait()
+			defer stop()
+			writer.Go(func() { // so that the new node has bundles of sealed windows
+				for writing.Err() == nil && c.write(10) == nil {
+					time.Sleep(20 * time.Millisecond)
+				}
+			})
 			c.replaceDeadInOutage(store)
 			c.until("the new node has all that is on disks", func() bool {
 				status, err := c.client.Admin().Status(c.ctx)
@@ -31,6 +41,8 @@ func TestADeadNodeIsReplacedWhileALargeArchiveIsDown(t *testing.T) {
 					return !isOld && strings.HasSuffix(n.Problem, sets.OnlyArchive)
 				})
 			})
+			stop()
+			writer.Wait()
 			store.off.Store(false)
 			c.awaitHealth()
 			c.readBack()

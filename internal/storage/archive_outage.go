@@ -19,14 +19,16 @@ const outageLookEvery = time.Second
 
 // doWithoutArchive does not wait for the archiver's rounds, which take minutes while the archive is silent.
 func (s *set) doWithoutArchive() {
+	isNew := s.erasure.wasEmpty // until it has first had all that is sealed
 	clock.Every(s.ctx, s.cfg.Clock, outageLookEvery, func() {
-		committed := s.archiver.Committed()
-		if len(committed) == 0 || s.layout.Load().listing.Reach() >= committed[len(committed)-1].Through || s.allowIfCurrent() != nil {
+		l, committed := s.layout.Load(), s.archiver.Committed()
+		isNew = isNew && (l.chain.Sealed <= catalog.Origin || l.listing.Reach() < l.chain.Sealed)
+		if len(committed) == 0 || l.listing.Reach() >= committed[len(committed)-1].Through || s.allowIfCurrent() != nil {
 			return
 		}
 		lacking := slices.DeleteFunc(archiver.Unmatched(committed, s.catalog.Runs()), func(r catalog.Run) bool { return !s.mayRecord(r) })
 		if len(lacking) > 0 && (s.recordFails.Load() || s.archiver.CheckAnswersSoon(s.ctx) != nil) {
-			if err := s.recordEvicted(s.ctx, lacking); err != nil {
+			if err := s.recordEvicted(s.ctx, lacking, isNew); err != nil {
 				_ = s.problems.report(copying, err) // until the planner has nothing more to copy
 			}
 		}
@@ -34,13 +36,14 @@ func (s *set) doWithoutArchive() {
 }
 
 // recordEvicted takes those of some runs of which the peers that answer have only the name, and leaves the others to be copied.
-func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs) error {
+func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs, isNew bool) error {
 	s.mu.Lock()
 	peers := slices.DeleteFunc(s.peers(), func(peer *pb.Member) bool { return !s.watcher.answers(peer.GetId()) })
 	s.mu.Unlock()
 	for batch := range slices.Chunk(lacking, recordedAtOnce) {
 		evicted := slices.DeleteFunc(slices.Clone(batch), func(r catalog.Run) bool { return !s.isOnlyNamedAt(ctx, peers, r) })
-		if len(evicted) > 0 && len(s.salvager.Set.LastCopies()) == 0 { // it would drop those bundles for the runs
+		// A node that has come back may have the last copy of such a run in its bundles, which it would then drop. A new one has only later bundles.
+		if len(evicted) > 0 && (isNew || len(s.salvager.Set.LastCopies()) == 0) {
 			if err := s.recordArchived(evicted); err != nil {
 				return err
 			}
