@@ -62,4 +62,11 @@ func settingsAreTakenAsPeopleSaveThem(w *world) {
 	for _, text := range []string{string(wide), string(ca)} {
 		w.driver(longLease, "DRIFTPROOF_KEY_FILE="+w.file(text)).start(read).fails("invalid")
 	}
+	wide = []byte{0xff, 0xfe}
+	for _, letter := range ca {
+		wide = append(wide, letter, 0)
+	}
+	if r := w.driver(longLease, "DRIFTPROOF_CA="+w.file(string(wide))).start(read).fails("invalid"); !strings.Contains(r.Message, "UTF-16") {
+		w.Errorf("a CA file in UTF-16 gave %q", r.Message)
+	}
 }

@@ -14,7 +14,7 @@ The export did not read its files as the other programs do, and `disk.ReadText` 
 
 ## Fix
 
-The export uses that function for the CA and the password, and the function says that a file is in UTF-16.
+The export uses that function for the CA and the password, and the function says that a file is in UTF-16. The clients for Python, TypeScript and Java now say so too.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`TestKafkasCAFileMayBeginWithAByteOrderMark` in `cmd/driftproof-export`, and `TestBadConfig` in `internal/cli`.
+`TestKafkasCAFileMayBeginWithAByteOrderMark` in `cmd/driftproof-export`, `TestBadConfig` in `internal/cli`, and `settingsAreTakenAsPeopleSaveThem` in `clients/conformance`.

@@ -183,12 +183,15 @@ function isLoopback(addr: string): boolean {
 }
 
 function read(what: string, path: string): string {
-  let text: string;
+  let data: Buffer;
   try {
-    text = readFileSync(path, "utf8").trim();
+    data = readFileSync(path);
   } catch (error) {
     throw invalid(`cannot read ${what}: ${messageOf(error)}`);
   }
+  if (["fffe", "feff"].includes(data.toString("hex", 0, 2)))
+    throw invalid(`${what}, ${path}, is in UTF-16: save it as UTF-8`);
+  const text = data.toString("utf8").trim();
   if (!text) throw invalid(`${what}, ${path}, is empty`);
   return text;
 }

@@ -57,9 +57,12 @@ def _switch(env: Mapping[str, str], name: str) -> bool:
 
 def _read(path: str | os.PathLike[str], what: str) -> bytes:
     try:
-        return Path(path).read_bytes()
+        data = Path(path).read_bytes()
     except OSError as error:
         raise InvalidError(f"cannot read {what}: {error}") from None
+    if data.startswith((b"\xff\xfe", b"\xfe\xff")):
+        raise InvalidError(f"{what}, {os.fspath(path)!r}, is in UTF-16: save it as UTF-8")
+    return data
 
 
 def _read_if_there(path: str) -> bytes:

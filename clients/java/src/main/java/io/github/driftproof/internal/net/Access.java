@@ -128,7 +128,12 @@ public record Access(
 
   static byte[] read(String file, String what) {
     try (InputStream in = new FileInputStream(file)) {
-      return in.readAllBytes();
+      byte[] data = in.readAllBytes();
+      int mark = data.length < 2 ? 0 : (data[0] & 0xff) << 8 | (data[1] & 0xff);
+      if (mark == 0xfffe || mark == 0xfeff) {
+        throw Errors.invalid("%s, \"%s\", is in UTF-16: save it as UTF-8", what, file);
+      }
+      return data;
     } catch (IOException failure) {
       throw Errors.invalid("cannot read %s: %s", what, failure.getMessage());
     }
