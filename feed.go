@@ -388,17 +388,17 @@ func feedPageOf(reply *pb.Response) (FeedPage, error) {
 	const likelyEvents = 1 << 17 // the count is only a hint
 	page.Events = slices.Grow(page.Events, int(min(packed.GetCount(), likelyEvents)))
 	var name string
-	epoch, later := uint64(0), packed.GetEpochs()
+	history, later := uint32(0), packed.GetHistories()
 	err := wire.UnpackPage(packed.GetHeads(), packed.GetPayloads(), func(h wire.PageHead, data []byte) {
 		if len(later) > 0 && int(later[0].GetEvent()) <= len(page.Events) {
-			epoch, later = later[0].GetRank(), later[1:]
+			history, later = later[0].GetSum(), later[1:]
 		}
 		if len(h.Name) > 0 {
 			name = string(h.Name)
 		}
 		// Each event has memory of its own, so that keeping one does not keep its page.
 		page.Events = append(page.Events, Event{Shard: name, Seq: Seq(h.Seq), Token: Token(h.Token), Time: time.UnixMilli(h.UnixMilli),
-			Subject: string(data[:h.SubjectLen]), Data: bytes.Clone(data[h.SubjectLen:]), Epoch: epoch})
+			Subject: string(data[:h.SubjectLen]), Data: bytes.Clone(data[h.SubjectLen:]), History: history})
 	})
 	return page, err
 }

@@ -64,7 +64,7 @@ The last column marks each entry whose design has been replaced since.
 | [admission](admission.md) | New workers wait once renewals fill the nodes, and a leader that is only busy stays | |
 | [accepting-last](accepting-last.md) | One full door closes all, and new clients get only the CPU that is left | |
 | [storms-left](storms-left.md) | The targets for overloads and faults that are missed, what bounds each, and the count of rules | |
-| [export](export.md) | Copying a group to Kafka, and to Parquet files exactly once; whose a place is, and the epoch of a record | |
+| [export](export.md) | Copying a group to Kafka, and to Parquet files exactly once; whose a place is, and the history of a record | |
 | [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |
 | [taken-events](taken-events.md) | One rule for closing, the order of waiting calls and repeats, in all four clients | |
 | [subjects](subjects.md) | Where an event's subject lies, so that events without one cost nothing | |

@@ -26,7 +26,9 @@ Release 0.7.0 took whatever it could not find for new. A bare mount point, a pro
 | --- | --- |
 | One mark at the top, with the cluster and the group | The manual has let users delete every old file but the bookmarks, so their jobs would delete it |
 | A flag alone | It stays in the service's command line, and then guards nothing |
-| **The owner in each bookmark, all written before the first event. An empty place needs the flag, and a group that has not been read** | Chosen. No share is ever new by default, and a flag that was left in does no harm |
+| **The owner in each bookmark, all written before the first event. An empty place needs the flag, and a group that has been neither read nor moved** | Chosen. No share is ever new by default. A flag that was left in does harm only while the group has no saved position, as after a recovery to before its first |
+
+A restore keeps positions valid, so the export could go on in the same place if its files end before the fork. It does not, since a trial restore could then write its own history there.
 
 ## Conditions
 
@@ -42,14 +44,19 @@ Release 0.7.0 took whatever it could not find for new. A bare mount point, a pro
 The library wrote a false index for the payloads. To let it write their bounds puts whole payloads into the footer, and by its source it still gives too low a bound for one that begins with 16 bytes of 0xff.
 To drop only that column's index from the footer satisfied Spark. But parquet-go's own reader assumes that the indexes are adjacent, and panicked on a file with two row groups. So the footer names none.
 
-## The epoch of a record
+## The history of a record
 
 | Option | Verdict |
 | --- | --- |
 | The epoch in which the record is sent, or the share's token | The group's position goes back too, so events from before the fork would come again as new |
-| The epoch's id | It is random, so a reader could not tell a late record of the old epoch from a new one |
+| The epoch's id | Like the token floor below, it rests on knowing the fork |
 | A higher token for an inbox's events after a recovery | Readers would need no change, but the token is in the bytes that are stored before apply |
-| **The token floor of the epoch in which the event was stored** | Chosen. It grows through recoveries and restores, and the server sees each event's log index anyway |
+| The token floor of the epoch in which the event was stored, with a reader that drops whatever is not above the last | Built first, and wrong. A reader lost 100 events that a second restore brought back, 100 whose fork a halt had only guessed, and 40 that an old copy sent with no epoch |
+| The same, compared only within an epoch | It mends the first of those, but no epoch can mend the second: the export may send such events before the cluster knows of the fork |
+| **The sum of the log's lineage at the event, with a reader that drops only what it has taken** | Chosen. Logs part only where a leader begins, so the sum differs without anyone knowing of a fork. An event keeps its sum through recoveries and restores |
+
+The wrong guess was that histories have an order. They form a tree, and a seek can also bring lower numbers that a reader has never had. So the rule now needs proof of a repeat, and every doubt gives a duplicate.
+The state remembers 8,192 marks, two for each leader. An older event gets the oldest sum that is left, which still stands for a log that has it. Two histories are confused only if their sums of 32 bits collide, or if a leader's memory goes back with its disk.
 
 ## Kafka's partition
 
@@ -65,7 +72,7 @@ One copy on two cores of a busy machine caught up on 4 million events of 190 byt
 | Parquet in a folder in memory | About 6 | 2.2 µs | DuckDB 1.5.1 counted 4 million, all distinct |
 | kfake on the same machine | About 6 | 1.8 µs | kcat 1.7.1 read 4 million distinct headers |
 
-Release 0.8.0 added two headers and allows one request in flight. A copy caught up on 2 million events of 190 bytes, with three servers and kfake on the same four cores. The releases ran in turn, three times each, and the seconds include the start.
+Release 0.8.0 added two headers and allows one request in flight. These figures are from when one of those was still the epoch. A copy caught up on 2 million events of 190 bytes, with three servers and kfake on the same four cores. The releases ran in turn, three times each, and the seconds include the start.
 
 | To | Release | Seconds | The copy's CPU for an event | The servers' |
 | --- | --- | --- | --- | --- |

@@ -4,9 +4,11 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +27,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	lab "github.com/driftproof/driftproof/internal/testing/lab/bucket"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -56,15 +59,17 @@ func await(t *testing.T, what string, reached func() bool) {
 
 // trial is a cluster with a group, whose streams all have the same number of events.
 type trial struct {
-	t       *testing.T
-	cluster *driftprooftest.Cluster
-	leases  []*driftproof.Lease
-	each    int
+	t            *testing.T
+	cluster      *driftprooftest.Cluster
+	servers, env []string
+	leases       []*driftproof.Lease
+	each         int
 }
 
 func newTrial(t *testing.T) *trial {
 	t.Parallel()
 	r := &trial{t: t, cluster: driftprooftest.New(t, driftprooftest.Options{})}
+	r.servers = r.cluster.Servers()
 	client := r.cluster.Client(func(c *driftproof.Config) { c.Lease = time.Minute })
 	check(t, client.Admin().PutGroup(t.Context(), driftproof.Group{Name: "out", Prefix: "scans/", Shares: shares, RebalanceDelay: 100 * time.Millisecond}))
 	for i := range streams {
@@ -97,7 +102,8 @@ func (r *trial) grow(events int) {
 
 func (r *trial) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(os.Args[0], append(args, "--lease=2s")...)
-	cmd.Env = append(os.Environ(), "TEST_EXPORT=1", "DRIFTPROOF_ADDR="+strings.Join(r.cluster.Servers(), ","))
+	cmd.Env = append(os.Environ(), "TEST_EXPORT=1", "DRIFTPROOF_ADDR="+strings.Join(r.servers, ","))
+	cmd.Env = append(cmd.Env, r.env...)
 	return cmd
 }
 
@@ -231,7 +237,7 @@ func TestKafkaGetsEachEventInItsStreamsOrderThroughKillsAndPauses(t *testing.T) 
 			}) {
 				t.Fatalf("event %d of %s lacks its token, which alone tells it from one that a recovery has lost", seq, shard)
 			}
-			if header(record, epochHeader) != "1" || header(record, timeHeader) != fmt.Sprint(record.Timestamp.UnixMilli()) {
+			if header(record, historyHeader) == "" || header(record, timeHeader) != fmt.Sprint(record.Timestamp.UnixMilli()) {
 				t.Fatalf("event %d of %s has the headers %q at %v", seq, shard, record.Headers, record.Timestamp)
 			}
 			partitionOf[shard] = record.Partition
@@ -340,6 +346,40 @@ func TestTheGroupSavesNoPositionPastTheEventsOfAnOpenFile(t *testing.T) {
 	check(t, copying.Wait())
 	r.start(copying.Args[1 : len(copying.Args)-1]...)
 	await(t, "the group has passed the closed files", func() bool { return !needed() })
+}
+
+// A share's first page goes into a file at once, which this bucket is slow to take.
+func TestTheGroupSavesNoPositionPastAFirstPageThatIsInNoFile(t *testing.T) {
+	r := newTrial(t)
+	admin := r.cluster.Client().Admin()
+	slow, release := context.WithCancel(t.Context())
+	defer release()
+	location := (&mock{before: func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, ".parquet") {
+			<-slow.Done()
+		}
+		return false
+	}}).serve(t)
+	r.grow(10)
+	r.env = lab.Env()
+	r.start("parquet", "out", location, "--new-folder", "--file-age=150ms")
+	needed := func() bool {
+		readers, err := admin.UnreadBy(t.Context(), "scans/0", 2)
+		check(t, err)
+		return len(readers) > 0
+	}
+	var held time.Time
+	await(t, "the copy has had its shares for a while", func() bool {
+		group, err := admin.Pool(t.Context(), "out")
+		if check(t, err); !needed() {
+			t.Fatal("retention could delete events that are in no file")
+		} else if held.IsZero() && group.Held == shares {
+			held = time.Now()
+		}
+		return !held.IsZero() && time.Since(held) > 4*time.Second
+	})
+	release()
+	await(t, "the group has passed the first file", func() bool { return !needed() })
 }
 
 func TestAShareWhoseFilesCannotBeWrittenCountsAsFailing(t *testing.T) {

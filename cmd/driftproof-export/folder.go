@@ -49,7 +49,8 @@ func inTime(ctx context.Context, size int64, call func() error) error {
 	}
 }
 
-// folder makes its files as the umask says, since other programs are to read them. It holds the folder open, so none goes to a bare mount point.
+// folder makes its files as the umask says, since other programs are to read them. It holds the folder open for one grant,
+// so that all of a series goes to one volume, and none to a bare mount point.
 type folder struct{ root *os.Root }
 
 func openFolder(ctx context.Context, location string) (store, error) {
@@ -63,6 +64,26 @@ func openFolder(ctx context.Context, location string) (store, error) {
 		return nil, fmt.Errorf("%w: create or mount the folder first", err)
 	}
 	return folder{root}, nil
+}
+
+func (f folder) reopen(ctx context.Context) (store, error) { return openFolder(ctx, f.root.Name()) }
+
+// close does not wait, since the mount may hang. Each write has been synced.
+func (f folder) close() { go f.root.Close() }
+
+// call counts an outcome only if the path still leads to the open folder. One that was unmounted or renamed may go on taking files.
+func (f folder) call(ctx context.Context, size int64, do func() error) error {
+	return inTime(ctx, size, func() error {
+		outcome := do()
+		held, errHeld := f.root.Stat(".")
+		atPath, errAtPath := os.Stat(f.root.Name())
+		if err := errors.Join(errHeld, errAtPath); err != nil {
+			return fmt.Errorf("the folder is gone: check its mount: %s", err.Error()) // not wrapped, since it must not pass for a missing file
+		} else if !os.SameFile(held, atPath) {
+			return errors.New("another folder is at the path now, as after a mount, so the share begins again from what that one has")
+		}
+		return outcome
+	})
 }
 
 func (f folder) create(ctx context.Context, name string, data *io.SectionReader) error {
@@ -104,7 +125,7 @@ func (f folder) swap(ctx context.Context, name string, old, text []byte) error {
 }
 
 func (f folder) write(ctx context.Context, name string, data *io.SectionReader, publish func(temporary string) error) error {
-	return inTime(ctx, data.Size(), func() error {
+	return f.call(ctx, data.Size(), func() error {
 		dir := path.Dir(name)
 		temporary := path.Join(dir, temporaries, rand.Text()+temporaries)
 		if err := f.root.MkdirAll(path.Dir(temporary), 0o777); err != nil {
@@ -134,7 +155,7 @@ func (f folder) sync(dir string) error {
 }
 
 func (f folder) read(ctx context.Context, name string, use func(*io.SectionReader) error) error {
-	return inTime(ctx, 0, func() error {
+	return f.call(ctx, 0, func() error {
 		file, err := f.root.Open(name)
 		if err != nil {
 			return err
@@ -149,5 +170,5 @@ func (f folder) read(ctx context.Context, name string, use func(*io.SectionReade
 }
 
 func (f folder) remove(ctx context.Context, name string) error {
-	return inTime(ctx, 0, func() error { return f.root.RemoveAll(name) })
+	return f.call(ctx, 0, func() error { return f.root.RemoveAll(name) })
 }

@@ -42,9 +42,7 @@ type kafkaCmd struct {
 
 const (
 	shardHeader, seqHeader, tokenHeader = "driftproof-shard", "driftproof-seq", "driftproof-token"
-	epochHeader, timeHeader             = "driftproof-epoch", "driftproof-time"
-	// Kafka's retention goes by timestamps, so an event that is older than this gets the present time. It might be deleted unread otherwise.
-	oldestStamp = time.Hour
+	historyHeader, timeHeader           = "driftproof-history", "driftproof-time"
 	// recordOverhead is more than a record and its batch take besides the shard's name, the key and the value.
 	recordOverhead = 1024
 )
@@ -128,10 +126,7 @@ func (c kafkaCmd) export(j *job, options []kgo.Opt, share *driftproof.Share) err
 			return err
 		}
 		warnOfMissed(page)
-		for i, e := range page.Events {
-			if page.Events[i].Epoch, err = epochOf(e, share.Token()); err != nil {
-				return err
-			}
+		for _, e := range page.Events {
 			// The library would refuse only this record, and send the stream's later ones.
 			if len(e.Shard)+len(e.Subject)+len(e.Data)+recordOverhead > int(c.MaxBatchBytes) {
 				return fmt.Errorf("event %d of %s has %d bytes, which is too many for Kafka: raise max.message.bytes and --max-batch-bytes, or run `driftproof group skip`",
@@ -144,15 +139,6 @@ func (c kafkaCmd) export(j *job, options []kgo.Opt, share *driftproof.Share) err
 		j.progress.exported.Add(int64(len(page.Events)))
 	}
 	return nil
-}
-
-// epochOf gives every record an epoch. A cluster before version 8 names none, but its tokens show whether it is still in its first.
-func epochOf(e driftproof.Event, share driftproof.Token) (uint64, error) {
-	const leastFloor = 1 << 30 // of a recovery or a restore
-	if e.Epoch == 0 && share > leastFloor {
-		return 0, errors.New("the cluster has been recovered or restored, and does not say which events have used numbers again: run `driftproof upgrade finish`")
-	}
-	return max(e.Epoch, 1), nil
 }
 
 // A producer is one share's.
@@ -170,20 +156,16 @@ func (p *producer) close() {
 	}
 }
 
-// send gives each record its event's time, unless Kafka might soon delete it for that, or refuses it. That time is only a label.
+// send gives each record its event's time, unless the topic refuses that. It is only a label, and must not stop the share.
 func (p *producer) send(ctx context.Context, events []driftproof.Event) error {
-	now := system.Wall()
-	err := p.produce(ctx, events, func(t time.Time) time.Time {
-		if now.Sub(t) > oldestStamp {
-			return now
-		}
-		return t
-	})
-	if errors.Is(err, kerr.InvalidTimestamp) {
-		err = p.produce(ctx, events, func(time.Time) time.Time { return now })
+	err := p.produce(ctx, events, func(t time.Time) time.Time { return t })
+	if !errors.Is(err, kerr.InvalidTimestamp) {
+		return err
 	}
+	now := system.Wall()
+	err = p.produce(ctx, events, func(time.Time) time.Time { return now })
 	if errors.Is(err, kerr.InvalidTimestamp) {
-		return fmt.Errorf("the topic refuses this machine's time, %v: check its clock, and the topic's message.timestamp settings: %w", now.UTC(), err)
+		return fmt.Errorf("the topic refuses an event's time, and this machine's, %v: check the clocks, and the topic's message.timestamp settings: %w", now.UTC(), err)
 	}
 	return err
 }
@@ -226,8 +208,10 @@ func (p *producer) produce(ctx context.Context, events []driftproof.Event, stamp
 func recordOf(e driftproof.Event, stamp time.Time) *kgo.Record {
 	r := &kgo.Record{Value: e.Data, Timestamp: stamp,
 		Headers: []kgo.RecordHeader{{Key: shardHeader, Value: []byte(e.Shard)}, {Key: seqHeader, Value: strconv.AppendUint(nil, uint64(e.Seq), 10)},
-			{Key: tokenHeader, Value: strconv.AppendUint(nil, uint64(e.Token), 10)}, {Key: timeHeader, Value: strconv.AppendInt(nil, e.Time.UnixMilli(), 10)},
-			{Key: epochHeader, Value: strconv.AppendUint(nil, e.Epoch, 10)}}}
+			{Key: tokenHeader, Value: strconv.AppendUint(nil, uint64(e.Token), 10)}, {Key: timeHeader, Value: strconv.AppendInt(nil, e.Time.UnixMilli(), 10)}}}
+	if e.History != 0 { // a reader would take any value for a fact, and drop new events as repeats
+		r.Headers = append(r.Headers, kgo.RecordHeader{Key: historyHeader, Value: strconv.AppendUint(nil, uint64(e.History), 10)})
+	}
 	if r.Value == nil {
 		r.Value = []byte{} // to Kafka, no value at all deletes the key
 	}

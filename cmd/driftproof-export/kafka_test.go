@@ -113,7 +113,7 @@ func TestNoBatchPassesARefusedOneThoughKafkaHasForgottenTheProducer(t *testing.T
 	}
 }
 
-func TestAnEventsTimeNeitherStopsTheExportNorHasKafkaDeleteItAtOnce(t *testing.T) {
+func TestARecordHasItsEventsTimeUnlessTheTopicRefusesThat(t *testing.T) {
 	k := newTopic(t, func(_ []byte, batch kmsg.RecordBatch) *kerr.Error {
 		if time.Until(time.UnixMilli(batch.MaxTimestamp)) > time.Hour { // the default since Kafka 4
 			return kerr.InvalidTimestamp
@@ -123,15 +123,15 @@ func TestAnEventsTimeNeitherStopsTheExportNorHasKafkaDeleteItAtOnce(t *testing.T
 	began := time.Now().Truncate(time.Millisecond)
 	var pages [][]driftproof.Event
 	for i, off := range []time.Duration{-time.Minute, 24 * time.Hour, -30 * 24 * time.Hour} {
-		pages = append(pages, []driftproof.Event{{Shard: "s", Seq: driftproof.Seq(i + 1), Time: began.Add(off), Epoch: 77}})
+		pages = append(pages, []driftproof.Event{{Shard: "s", Seq: driftproof.Seq(i + 1), Time: began.Add(off), History: 77}})
 	}
 	if k.send(pages...); len(k.records) != len(pages) {
 		t.Fatalf("the topic has %d records", len(k.records))
 	}
 	for i, r := range k.records {
 		label := pages[i][0].Time
-		if header(r, timeHeader) != strconv.FormatInt(label.UnixMilli(), 10) || header(r, epochHeader) != "77" ||
-			i == 0 && !r.Timestamp.Equal(label) || i > 0 && (r.Timestamp.Before(began) || r.Timestamp.After(time.Now())) {
+		if header(r, timeHeader) != strconv.FormatInt(label.UnixMilli(), 10) || header(r, historyHeader) != "77" ||
+			i != 1 && !r.Timestamp.Equal(label) || i == 1 && (r.Timestamp.Before(began) || r.Timestamp.After(time.Now())) {
 			t.Errorf("the event of %v has the timestamp %v, and the headers %q", label, r.Timestamp, r.Headers)
 		}
 	}
@@ -153,15 +153,6 @@ func TestACopyThatKafkaConfirmsNothingToFailsItsShares(t *testing.T) {
 		check(t, err)
 		return regexp.MustCompile("a handler failed.*has confirmed nothing").Match(text)
 	})
-}
-
-func TestARestoredClusterThatNamesNoEpochIsNotExported(t *testing.T) {
-	if epoch, err := epochOf(driftproof.Event{}, 12); err != nil || epoch != 1 {
-		t.Errorf("a cluster in its first epoch gave %d: %v", epoch, err)
-	}
-	if _, err := epochOf(driftproof.Event{}, driftproof.Token(time.Now().UnixMicro())); err == nil {
-		t.Error("a restored one was accepted")
-	}
 }
 
 func TestKafkasCAFileMayBeginWithAByteOrderMark(t *testing.T) {

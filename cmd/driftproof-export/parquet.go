@@ -32,9 +32,10 @@ func (c parquetCmd) Run(j *job) error {
 	if err != nil {
 		return err
 	}
-	if err := j.dial(); err != nil {
-		return err
-	} else if err := c.takePlace(j, to); err != nil {
+	if err = j.dial(); err == nil {
+		err = c.takePlace(j, to)
+	}
+	if to.close(); err != nil {
 		return err
 	}
 	slog.Info("copying to Parquet files", "group", c.Group)
@@ -45,7 +46,12 @@ func (c parquetCmd) Run(j *job) error {
 		if err != nil {
 			return err
 		}
-		files, err := openSeries(ctx, to, o, share.Index())
+		place, err := to.reopen(ctx)
+		if err != nil {
+			return err
+		}
+		defer place.close()
+		files, err := openSeries(ctx, place, o, share.Index())
 		if err != nil {
 			return err
 		}
@@ -60,13 +66,13 @@ func (c parquetCmd) takePlace(j *job, to store) error {
 	if err != nil {
 		return err
 	}
-	before, err := pastOf(j.ctx, j.client, o)
+	used, err := isUsed(j.ctx, j.client, o)
 	if err != nil {
 		return err
 	} else if err := checkConditions(j.ctx, to); err != nil {
 		return err
 	}
-	return claim(j.ctx, to, o, before, c.NewFolder)
+	return claim(j.ctx, to, o, used, c.NewFolder)
 }
 
 // shareExport writes the files of one grant.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/authority/state"
 )
 
 // An owner is the export to which a place belongs. Each share has a bookmark that names it from before the first event is read,
@@ -34,27 +33,14 @@ func ownerOf(ctx context.Context, client *driftproof.Client, group string) (owne
 	return owner{client.Cluster(), group, info.Group.Prefix, info.Group.Shares}, nil
 }
 
-// A past is what a group's saved positions say of it.
-type past int
-
-const (
-	untouched past = iota
-	sought         // it has only been moved, if it has been read at all
-	consumed
-)
-
-func pastOf(ctx context.Context, client *driftproof.Client, o owner) (p past, _ error) {
+// isUsed reports whether a group may have been read. A seek counts, since it replaces the positions that would show that.
+func isUsed(ctx context.Context, client *driftproof.Client, o owner) (bool, error) {
 	for i := range o.Shares {
-		if share, err := client.Describe(ctx, fmt.Sprint(o.Group, "/", i)); err != nil {
-			return p, err
-		} else if len(share.Cursor) == 0 {
-			continue
-		} else if _, isSeek := state.ParseStart(share.Cursor); !isSeek {
-			return consumed, nil
+		if share, err := client.Describe(ctx, fmt.Sprint(o.Group, "/", i)); err != nil || len(share.Cursor) > 0 {
+			return err == nil, err
 		}
-		p = sought
 	}
-	return p, nil
+	return false, nil
 }
 
 // oldMark is the file that release 0.7.0 left in a place. Its bookmarks name no owner.
@@ -62,7 +48,7 @@ const oldMark = "_driftproof-export"
 
 // claim refuses a place that is not this export's. With isNew it takes one that has no owner, if the group's past fits: so the flag
 // does not let an export begin again under a bare mount point. The past must be older than the call, since other copies may be starting too.
-func claim(ctx context.Context, to store, o owner, before past, isNew bool) error {
+func claim(ctx context.Context, to store, o owner, used, isNew bool) error {
 	_, err := readSmall(ctx, to, oldMark)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -79,12 +65,12 @@ func claim(ctx context.Context, to store, o owner, before past, isNew bool) erro
 		old = old || text != nil && stored.owner != o
 	}
 	switch {
-	case old && before == untouched:
+	case old && !used:
 		return fmt.Errorf("the place has an earlier export's files, and the group %q has never been read: give a new group a new folder", o.Group)
 	case old && !isNew:
 		return fmt.Errorf("release 0.7.0 has written this place: stop all copies of that release, check that it is the place of the group %q, and start once with --new-folder", o.Group)
-	case !old && before == consumed:
-		return fmt.Errorf("the group %q has been read before, and the place lacks %s: check its address, and that it is mounted. "+
+	case !old && used:
+		return fmt.Errorf("the group %q has been read before, or moved, and the place lacks %s: check its address, and that it is mounted. "+
 			"To export all kept events again, take a new group and a new folder", o.Group, all[0].bookmarkName())
 	case !isNew:
 		return errors.New("the place has no export yet: check its address, and that it is mounted. If it is the right one, start once with --new-folder")

@@ -67,8 +67,8 @@ func (r *trial) exportAll(dir string, flags ...string) {
 	r.awaitRows(dir)
 	client := r.cluster.Client()
 	await(r.t, "the group has been read", func() bool {
-		p, err := pastOf(r.t.Context(), client, owner{Group: "out", Shares: shares})
-		return err == nil && p == consumed
+		used, err := isUsed(r.t.Context(), client, owner{Group: "out", Shares: shares})
+		return err == nil && used
 	})
 	check(r.t, copying.Process.Signal(syscall.SIGTERM))
 	check(r.t, copying.Wait())
@@ -80,6 +80,8 @@ func TestABareMountPointIsNotTakenForTheFolder(t *testing.T) {
 	r.exportAll(dir, "--new-folder")
 	r.wantRefusal("that it is mounted", "parquet", "out", bare)
 	r.wantRefusal("has been read before", "parquet", "out", bare, "--new-folder")
+	check(t, r.cluster.Client().Admin().Seek(t.Context(), "out", driftproof.SeekOptions{Start: true}))
+	r.wantRefusal("has been read before, or moved", "parquet", "out", bare, "--new-folder")
 	if left, err := filepath.Glob(filepath.Join(bare, "[^.]*")); err != nil || len(left) > 0 {
 		t.Errorf("the mount point has %v: %v", left, err)
 	}
@@ -95,11 +97,37 @@ func TestAnotherGroupOrClusterIsRefusedTheFolder(t *testing.T) {
 	check(t, err)
 	restored := owner{"another", "out", "scans/", shares}
 	_, atGrant := openSeries(t.Context(), to, restored, 1)
-	for _, err := range []error{claim(t.Context(), to, restored, consumed, true), atGrant} {
+	for _, err := range []error{claim(t.Context(), to, restored, true, true), atGrant} {
 		if !strings.Contains(fmt.Sprint(err), "the place belongs to") {
 			t.Errorf("another cluster got %v", err)
 		}
 	}
+}
+
+func TestAShareThatAResizeHasAddedIsToldToResizeBack(t *testing.T) {
+	_, to := newFolder(t)
+	check(t, claim(t.Context(), to, ours, false, true))
+	wider := ours
+	wider.Shares++
+	if _, err := openSeries(t.Context(), to, wider, 1); !strings.Contains(fmt.Sprint(err), "resize the group back") {
+		t.Errorf("it got %v", err)
+	}
+}
+
+// The copy of the folder is older than its last files, as that of a volume is which was copied while the export ran.
+func TestARunningExportFollowsItsPathToAnotherFolder(t *testing.T) {
+	r, parent := newTrial(t), t.TempDir()
+	dir, older := filepath.Join(parent, "place"), filepath.Join(parent, "copy")
+	check(t, os.Mkdir(dir, 0o700))
+	r.exportAll(dir, "--new-folder")
+	check(t, os.CopyFS(older, os.DirFS(dir)))
+	r.start("parquet", "out", dir, "--file-age=50ms")
+	r.grow(3)
+	r.awaitRows(dir)
+	check(t, os.Rename(dir, filepath.Join(parent, "detached")))
+	check(t, os.Rename(older, dir))
+	r.grow(3)
+	r.awaitRows(dir)
 }
 
 func TestAFolderOfRelease7GoesOnOnceTheOperatorHasSaidSo(t *testing.T) {

@@ -68,7 +68,7 @@ func (s *series) mark(ctx context.Context) error {
 	for try := 1; ; try++ {
 		stored, old, err := s.stored(ctx)
 		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf(`%s is gone, so it is unknown which files have been taken away: put it back, or write {"file": N} into it, where N+1 is the number of the share's last file`, s.bookmarkName())
+			return s.whyMissing(ctx)
 		} else if err != nil {
 			return err
 		} else if stored.follows(s.latest) {
@@ -87,6 +87,15 @@ func (s *series) mark(ctx context.Context) error {
 			return fmt.Errorf("writing %s: %w", s.bookmarkName(), err)
 		}
 	}
+}
+
+// whyMissing explains a missing bookmark. The first share's tells whether this share ever had one.
+func (s *series) whyMissing(ctx context.Context) error {
+	first := &series{store: s.store, latest: s.latest}
+	if _, _, err := first.stored(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf(`%s is missing: check that the place is mounted. If that file was deleted, put it back, or write {"file": N} into it, where N+1 is the number of the share's last file`, s.bookmarkName())
 }
 
 // openSeries finds where a share's files end.

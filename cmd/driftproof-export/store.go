@@ -24,6 +24,9 @@ type store interface {
 	// read fails with fs.ErrNotExist if there is no such file.
 	read(ctx context.Context, name string, use func(*io.SectionReader) error) error
 	remove(ctx context.Context, name string) error
+	// reopen returns the store that is at the same address now. It may follow close.
+	reopen(ctx context.Context) (store, error)
+	close()
 }
 
 var errTaken = archive.ErrCondition
@@ -163,3 +166,7 @@ func (b bucket) read(ctx context.Context, name string, use func(*io.SectionReade
 }
 
 func (b bucket) remove(ctx context.Context, name string) error { return b.Delete(ctx, name) }
+
+// A bucket holds nothing open, since each request goes by its address.
+func (b bucket) reopen(context.Context) (store, error) { return b, nil }
+func (bucket) close()                                  {}

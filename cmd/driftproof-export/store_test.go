@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -32,9 +33,18 @@ type mock struct {
 	checksOnce bool   // as a request begins
 	// before sees each request first, and reports whether it has answered.
 	before func(http.ResponseWriter, *http.Request) bool
+	// checked is called between a write's first test of its condition and its body.
+	checked func()
 
 	mu      sync.Mutex
 	objects map[string][]byte
+}
+
+func (m *mock) serve(t *testing.T) (location string) {
+	m.objects = map[string][]byte{}
+	server := httptest.NewServer(m)
+	t.Cleanup(server.Close)
+	return "s3://lake?region=us-east-1&endpoint=" + server.URL
 }
 
 func (m *mock) open(t *testing.T) store {
@@ -42,10 +52,7 @@ func (m *mock) open(t *testing.T) store {
 		name, value, _ := strings.Cut(variable, "=")
 		t.Setenv(name, value)
 	}
-	m.objects = map[string][]byte{}
-	server := httptest.NewServer(m)
-	t.Cleanup(server.Close)
-	to, err := openStore(t.Context(), "s3://lake?region=us-east-1&endpoint="+server.URL)
+	to, err := openStore(t.Context(), m.serve(t))
 	check(t, err)
 	return to
 }
@@ -63,7 +70,9 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	m.mu.Lock()
 	refused := m.refuses(r)
-	m.mu.Unlock()
+	if m.mu.Unlock(); m.checked != nil && r.Method == http.MethodPut {
+		m.checked()
+	}
 	body, _ := io.ReadAll(r.Body)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -101,11 +110,36 @@ func TestCopiesThatStartTogetherRefuseAStoreThatLetsALateWriteThrough(t *testing
 	}
 }
 
+// The mock takes up both requests before it finishes either, however starved it is. So every check must notice.
 func TestAStoreThatTestsTheConditionOnlyAsARequestBeginsIsRefused(t *testing.T) {
-	to := (&mock{checksOnce: true}).open(t)
-	await(t, "the two requests overlap", func() bool { // a starved mock may get to the first one late
-		return strings.Contains(fmt.Sprint(checkConditions(t.Context(), to)), "obey If-None-Match")
-	})
+	for range 5 {
+		var begun atomic.Int32
+		both, release := context.WithTimeout(t.Context(), time.Minute)
+		to := (&mock{checksOnce: true, checked: func() {
+			if begun.Add(1) == 2 {
+				release()
+			}
+			<-both.Done()
+		}}).open(t)
+		err := checkConditions(t.Context(), to)
+		if release(); !strings.Contains(fmt.Sprint(err), "obey If-None-Match") || errors.Is(both.Err(), context.DeadlineExceeded) {
+			t.Fatalf("it gave %v, and the wait for the second request ended with %v", err, both.Err())
+		}
+	}
+}
+
+// overwriting lets every writer create a name.
+type overwriting struct{ folder }
+
+func (s overwriting) create(ctx context.Context, name string, data *io.SectionReader) error {
+	return s.write(ctx, name, data, func(temporary string) error { return s.root.Rename(temporary, name) })
+}
+
+func TestAStoreThatReplacesFilesIsRefused(t *testing.T) {
+	_, to := newFolder(t)
+	if err := checkConditions(t.Context(), overwriting{to.(folder)}); !strings.Contains(fmt.Sprint(err), "obey If-None-Match") {
+		t.Errorf("it gave %v", err)
+	}
 }
 
 func TestALargeFileGoesInOneRequestWithItsCondition(t *testing.T) {
@@ -202,7 +236,7 @@ func takeAway(t *testing.T, to store, files ...int) {
 
 func TestOnlyTheFirstOfTwoHoldersWritesAFileAndTheBookmarkOutlastsIt(t *testing.T) {
 	dir, to := newFolder(t)
-	check(t, claim(t.Context(), to, ours, untouched, true))
+	check(t, claim(t.Context(), to, ours, false, true))
 	first, second, third := open(t, to), open(t, to), open(t, to)
 	check(t, add(t, first, "a"))
 	if add(t, second, "b") == nil {
@@ -244,7 +278,7 @@ func (s *pausing) swap(ctx context.Context, name string, old, text []byte) error
 func TestAHolderThatWasPausedLeavesTheBookmarkAtTheLastFile(t *testing.T) {
 	_, folder := newFolder(t)
 	for _, to := range []store{folder, new(mock).open(t)} {
-		check(t, claim(t.Context(), to, ours, untouched, true))
+		check(t, claim(t.Context(), to, ours, false, true))
 		if add(t, open(t, &pausing{to, func() { check(t, add(t, open(t, to), "b")); takeAway(t, to, 1, 2) }}), "a") == nil {
 			t.Error("the paused holder goes on after its own file, though another follows that")
 		}
@@ -266,7 +300,7 @@ func TestAWriteOfTheBookmarkThatArrivesLateChangesNothing(t *testing.T) {
 		return true
 	}}
 	to := m.open(t)
-	check(t, claim(t.Context(), to, ours, untouched, true))
+	check(t, claim(t.Context(), to, ours, false, true))
 	s := open(t, to)
 	check(t, errors.Join(add(t, s, "a"), add(t, s, "b")))
 	if len(late) == 0 {
@@ -281,7 +315,7 @@ func TestAWriteOfTheBookmarkThatArrivesLateChangesNothing(t *testing.T) {
 
 func TestTheNextHolderClearsAwayAKilledCopysTemporaryFile(t *testing.T) {
 	dir, to := newFolder(t)
-	check(t, claim(t.Context(), to, ours, untouched, true))
+	check(t, claim(t.Context(), to, ours, false, true))
 	left := filepath.Join(dir, "share=0", temporaries, "KILLED"+temporaries)
 	check(t, os.WriteFile(left, nil, 0o600))
 	check(t, add(t, open(t, to), "a"))

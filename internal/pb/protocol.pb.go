@@ -2376,8 +2376,8 @@ type PackedEvents struct {
 	// Names an early page at the server that sent it, or is 0 if that cannot confirm it.
 	EarlyId uint64 `protobuf:"fixed64,5,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
 	Server  uint64 `protobuf:"varint,6,opt,name=server,proto3" json:"server,omitempty"`
-	// In a feed, from cluster version 8: the epochs in which the events were stored.
-	Epochs        []*EpochStart `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// In a feed, from cluster version 8: the histories in which the events were stored.
+	Histories     []*HistoryStart `protobuf:"bytes,7,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2454,36 +2454,36 @@ func (x *PackedEvents) GetServer() uint64 {
 	return 0
 }
 
-func (x *PackedEvents) GetEpochs() []*EpochStart {
+func (x *PackedEvents) GetHistories() []*HistoryStart {
 	if x != nil {
-		return x.Epochs
+		return x.Histories
 	}
 	return nil
 }
 
-// EpochStart gives the rank of an epoch, for the events of a page from one on. They count from 0.
-type EpochStart struct {
+// HistoryStart gives the sum of the log's lineage, for the events of a page from one on. They count from 0.
+type HistoryStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Event         uint32                 `protobuf:"varint,1,opt,name=event,proto3" json:"event,omitempty"`
-	Rank          uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	Sum           uint32                 `protobuf:"fixed32,2,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EpochStart) Reset() {
-	*x = EpochStart{}
+func (x *HistoryStart) Reset() {
+	*x = HistoryStart{}
 	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EpochStart) String() string {
+func (x *HistoryStart) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EpochStart) ProtoMessage() {}
+func (*HistoryStart) ProtoMessage() {}
 
-func (x *EpochStart) ProtoReflect() protoreflect.Message {
+func (x *HistoryStart) ProtoReflect() protoreflect.Message {
 	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2495,21 +2495,21 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
-func (*EpochStart) Descriptor() ([]byte, []int) {
+// Deprecated: Use HistoryStart.ProtoReflect.Descriptor instead.
+func (*HistoryStart) Descriptor() ([]byte, []int) {
 	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *EpochStart) GetEvent() uint32 {
+func (x *HistoryStart) GetEvent() uint32 {
 	if x != nil {
 		return x.Event
 	}
 	return 0
 }
 
-func (x *EpochStart) GetRank() uint64 {
+func (x *HistoryStart) GetSum() uint32 {
 	if x != nil {
-		return x.Rank
+		return x.Sum
 	}
 	return 0
 }
@@ -4721,19 +4721,18 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\adoubted\x18\f \x01(\x04R\adoubted\x12!\n" +
 	"\flast_publish\x18\r \x01(\x04R\vlastPublish\x12&\n" +
 	"\x0fsum_before_last\x18\x0e \x01(\x06R\rsumBeforeLast\x12*\n" +
-	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\"\xf7\x01\n" +
+	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\"\xff\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
 	"\x04refs\x18\x03 \x03(\v2\x1f.driftproof.internal.PayloadRefR\x04refs\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x19\n" +
 	"\bearly_id\x18\x05 \x01(\x06R\aearlyId\x12\x16\n" +
-	"\x06server\x18\x06 \x01(\x04R\x06server\x127\n" +
-	"\x06epochs\x18\a \x03(\v2\x1f.driftproof.internal.EpochStartR\x06epochs\"6\n" +
-	"\n" +
-	"EpochStart\x12\x14\n" +
-	"\x05event\x18\x01 \x01(\rR\x05event\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\x04R\x04rank\"8\n" +
+	"\x06server\x18\x06 \x01(\x04R\x06server\x12?\n" +
+	"\thistories\x18\a \x03(\v2!.driftproof.internal.HistoryStartR\thistories\"6\n" +
+	"\fHistoryStart\x12\x14\n" +
+	"\x05event\x18\x01 \x01(\rR\x05event\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\aR\x03sum\"8\n" +
 	"\n" +
 	"PayloadRef\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
@@ -4912,7 +4911,7 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*FindInboxRequest)(nil),       // 5: driftproof.internal.FindInboxRequest
 	(*Inbox)(nil),                  // 6: driftproof.internal.Inbox
 	(*PackedEvents)(nil),           // 7: driftproof.internal.PackedEvents
-	(*EpochStart)(nil),             // 8: driftproof.internal.EpochStart
+	(*HistoryStart)(nil),           // 8: driftproof.internal.HistoryStart
 	(*PayloadRef)(nil),             // 9: driftproof.internal.PayloadRef
 	(*Pass)(nil),                   // 10: driftproof.internal.Pass
 	(*Commands)(nil),               // 11: driftproof.internal.Commands
@@ -5108,7 +5107,7 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	10,  // 87: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
 	7,   // 88: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
 	9,   // 89: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	8,   // 90: driftproof.internal.PackedEvents.epochs:type_name -> driftproof.internal.EpochStart
+	8,   // 90: driftproof.internal.PackedEvents.histories:type_name -> driftproof.internal.HistoryStart
 	10,  // 91: driftproof.internal.Pass.spare:type_name -> driftproof.internal.Pass
 	3,   // 92: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
 	4,   // 93: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response

@@ -14,12 +14,12 @@ An event's time became the record's timestamp, though it is only a label. By Kaf
 
 ## Fix
 
-The header `driftproof-time` has the label. A page that is refused for a timestamp is sent again with the present time, which any event that is over an hour old gets too.
+The header `driftproof-time` has the label. A page that is refused for a timestamp is sent again with the present time. At first any event that was over an hour old got that too, which [was undone](export-with-a-fast-clock-stops-on-kafka-4.md).
 
 ## Cost
 
-A reader that wants the time of an older event must take it from the header.
+A reader that wants the time of such a page's events must take it from the header.
 
 ## Test
 
-`TestAnEventsTimeNeitherStopsTheExportNorHasKafkaDeleteItAtOnce` in `cmd/driftproof-export`.
+`TestARecordHasItsEventsTimeUnlessTheTopicRefusesThat` in `cmd/driftproof-export`.

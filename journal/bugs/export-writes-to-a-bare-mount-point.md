@@ -14,7 +14,7 @@ Any folder that existed was accepted, and a share with no bookmark was taken for
 
 ## Fix
 
-Every share has a bookmark before the first event is read, and a missing one is an error. An empty place needs `--new-folder`, and even with that it is refused to a group that has been read. A folder that `/etc/fstab` lists must be mounted.
+Every share has a bookmark before the first event is read, and a missing one is an error. An empty place needs `--new-folder`, and even with that it is refused to a group that has been read [or moved](seek-lets-the-export-take-a-bare-mount-point.md). A folder that `/etc/fstab` lists must be mounted.
 
 ## Cost
 

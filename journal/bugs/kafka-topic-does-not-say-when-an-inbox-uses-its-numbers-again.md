@@ -14,12 +14,12 @@ An inbox's events all have the token 1, and no page of a feed named an epoch.
 
 ## Fix
 
-From cluster version 8, a page says in which epoch each event was stored, and each record has that in `driftproof-epoch`. The number is the epoch's token floor, which only grows. An export from an earlier version sends 1, or stops if the cluster has been recovered or restored. [The design](../export.md#the-epoch-of-a-record) has the other options.
+From cluster version 8, a page says in which history each event was stored, and each record has that in `driftproof-history`. [The design](../export.md#the-history-of-a-record) has the other options, and the first fix, which lost events in three ways.
 
 ## Cost
 
-A packed page has 4 bytes more. The server compares each event's index with the fork of each epoch, of which most clusters have one. [The figures](../export.md#speed) include it.
+A packed page has about 7 bytes more. The server looks each event's index up among its leaders' marks.
 
 ## Test
 
-`TestAFeedSaysWhichEventsCameAfterARecovery` in `internal/server`, `TestEachRestoreRaisesTheEpochOfLaterEventsAlone` in `internal/testing/operations`, and `TestARestoredClusterThatNamesNoEpochIsNotExported` in `cmd/driftproof-export`. In the trial, the new rule kept exactly the 350 events of 370 records.
+`TestAFeedSaysWhichEventsCameAfterARecovery` in `internal/server`, `TestEachRestoreGivesLaterEventsAloneAnotherHistory` in `internal/testing/operations`, and `TestTheManualsReaderGetsEachEventOnceThoughTheClusterGoesBackAndForth` in `cmd/driftproof-export`. In the trial, the new rule kept exactly the 350 events of 370 records.

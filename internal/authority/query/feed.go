@@ -88,7 +88,7 @@ func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, er
 				return false, nil
 			}
 			if a.packed && len(p.body) > 0 {
-				p.setEpochs(f.epochs)
+				p.setHistories(f.histories)
 				if p.packHeads(f.events, a.cfg.ID); a.isEarly && !f.careful { // a client joins early pages, and a careful one must stay small
 					p.setEarlyID(a.rememberEarly(&earlyPage{mark: f.log.MarkAt(f.index), streams: f.firsts, authorize: unchanged(group, authorize)}))
 				}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
-	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
@@ -20,8 +19,8 @@ import (
 // missedBytes is about what a stream takes in a page's list of missed events.
 const missedBytes = 32 + wire.MaxNameBytes
 
-// epochBytes is the most that a pb.EpochStart takes.
-const epochBytes = 20
+// historyBytes is the most that a pb.HistoryStart takes.
+const historyBytes = 16
 
 // nameBytes returns what a name counts for in a packed page of some size. The server adds the real names to all that a node
 // sends, and with the longest ones the page must still fit a frame.
@@ -83,9 +82,9 @@ type feedPage struct {
 	accounted uint64
 	surveyed  uint64 // the end of the survey of earlier labels, or 0 until it gets there
 
-	// ranked is the chain that gives each event's epoch, or nil if the page does not say it.
-	ranked epoch.Chain
-	epochs []*pb.EpochStart
+	// lineage gives each event's history. It is empty if the page does not say that.
+	lineage   state.Lineage
+	histories []*pb.HistoryStart
 
 	firsts []firstEvent // of an early page. It may have more than the page does
 
@@ -156,7 +155,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
 		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)
-		f.ranked = m.RankedEpochs()
+		f.lineage = m.FeedLineage()
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
 			if f.probing {
@@ -285,7 +284,7 @@ func (f *feedPage) behind() bool { return f.nowMs-f.at.oldestMilli() > time.Seco
 func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 
 func (f *feedPage) full() bool {
-	return f.cut != nil || f.page.size()+(len(f.missed)+len(f.skipped))*missedBytes+len(f.epochs)*epochBytes >= f.pageBytes
+	return f.cut != nil || f.page.size()+(len(f.missed)+len(f.skipped))*missedBytes+len(f.histories)*historyBytes >= f.pageBytes
 }
 
 // advance goes on until the page is full or has caught up.

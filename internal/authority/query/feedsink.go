@@ -24,19 +24,19 @@ func (p *passedOver) raise(id wire.ShardID, before wire.Seq) {
 
 // contents is how much a page held at some moment.
 type contents struct {
-	size, payloads, payloadBytes, events, epochs int
-	missed, skipped                              passedOver
+	size, payloads, payloadBytes, events, histories int
+	missed, skipped                                 passedOver
 }
 
 func (f *feedPage) contents() contents {
 	f.endStream()
-	return contents{len(f.page.body), len(f.page.payloads), f.page.payloadBytes, f.events, len(f.epochs), maps.Clone(f.missed), maps.Clone(f.skipped)}
+	return contents{len(f.page.body), len(f.page.payloads), f.page.payloadBytes, f.events, len(f.histories), maps.Clone(f.missed), maps.Clone(f.skipped)}
 }
 
 func (f *feedPage) goBackTo(c contents) {
 	f.endStream()
 	f.page.body, f.page.payloads, f.page.payloadBytes = f.page.body[:c.size], f.page.payloads[:c.payloads], c.payloadBytes
-	f.events, f.epochs, f.missed, f.skipped = c.events, f.epochs[:c.epochs], maps.Clone(c.missed), maps.Clone(c.skipped)
+	f.events, f.histories, f.missed, f.skipped = c.events, f.histories[:c.histories], maps.Clone(c.missed), maps.Clone(c.skipped)
 }
 
 func (f *feedPage) endStream() {
@@ -89,7 +89,7 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		if e.SubjectLen > 0 && !f.subjects {
 			e.Data, e.SubjectLen, f.stripped = e.Data[e.SubjectLen:], 0, true
 		}
-		f.noteEpoch(e.Index)
+		f.noteHistory(e.Index)
 		f.page.addPacked(e)
 		f.count(id, e.Seq)
 	default:
@@ -102,13 +102,10 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 	}
 }
 
-// noteEpoch is called before each event of a packed page.
-func (f *feedPage) noteEpoch(index uint64) {
-	if len(f.ranked) == 0 {
-		return
-	}
-	if rank, n := f.ranked.RankAt(index), len(f.epochs); n == 0 || f.epochs[n-1].Rank != rank {
-		f.epochs = append(f.epochs, &pb.EpochStart{Event: uint32(f.events), Rank: rank})
+// noteHistory is called before each event of a packed page.
+func (f *feedPage) noteHistory(index uint64) {
+	if sum, n := f.lineage.Covering(index), len(f.histories); sum != 0 && (n == 0 || f.histories[n-1].Sum != sum) {
+		f.histories = append(f.histories, &pb.HistoryStart{Event: uint32(f.events), Sum: sum})
 	}
 }
 

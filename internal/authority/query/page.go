@@ -87,14 +87,14 @@ var (
 	responseRead = field(&pb.Response{}, "read")
 	responseFeed = field(&pb.Response{}, "feed")
 
-	responsePacked = field(&pb.Response{}, "packed")
-	packedHeads    = field(&pb.PackedEvents{}, "heads")
-	packedPayloads = field(&pb.PackedEvents{}, "payloads")
-	packedRefs     = field(&pb.PackedEvents{}, "refs")
-	packedCount    = field(&pb.PackedEvents{}, "count")
-	packedEarlyID  = field(&pb.PackedEvents{}, "early_id")
-	packedServer   = field(&pb.PackedEvents{}, "server")
-	packedEpochs   = field(&pb.PackedEvents{}, "epochs")
+	responsePacked  = field(&pb.Response{}, "packed")
+	packedHeads     = field(&pb.PackedEvents{}, "heads")
+	packedPayloads  = field(&pb.PackedEvents{}, "payloads")
+	packedRefs      = field(&pb.PackedEvents{}, "refs")
+	packedCount     = field(&pb.PackedEvents{}, "count")
+	packedEarlyID   = field(&pb.PackedEvents{}, "early_id")
+	packedServer    = field(&pb.PackedEvents{}, "server")
+	packedHistories = field(&pb.PackedEvents{}, "histories")
 )
 
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
@@ -160,9 +160,9 @@ func (p *page) packHeads(events int, server uint64) {
 	p.packed = appendNumber(appendNumber(p.packed, packedCount, uint64(events)), packedServer, server)
 }
 
-func (p *page) setEpochs(starts []*pb.EpochStart) {
+func (p *page) setHistories(starts []*pb.HistoryStart) {
 	for _, start := range starts {
-		p.packed = appendBytes(p.packed, packedEpochs, wire.AppendMessage(nil, start))
+		p.packed = appendBytes(p.packed, packedHistories, wire.AppendMessage(nil, start))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A vouch can lose the end of the log, and other entries then get the same indexes. So an index alone does not say what a
@@ -34,6 +35,14 @@ func (l Lineage) Sum(index uint64) uint32 {
 		return l.marks[i-1].sum
 	}
 	return 0
+}
+
+// Covering returns the earliest sum that stands for a log which has an index, or 0 if there are no marks. Within one sum no number is used twice.
+func (l Lineage) Covering(index uint64) uint32 {
+	if len(l.marks) == 0 {
+		return 0
+	}
+	return l.Sum(max(index, l.marks[0].index))
 }
 
 func nextSum(previous uint32, index uint64, label int64) uint32 {
@@ -118,6 +127,14 @@ func (m *Machine) NoteTerm(index, term uint64) {
 
 // Lineage returns that of the log so far. It stays valid without the machine's lock.
 func (n *logNotes) Lineage() Lineage { return n.lineage }
+
+// FeedLineage returns the lineage by which a feed names each event's history. It is empty until every server does that.
+func (m *Machine) FeedLineage() Lineage {
+	if m.version < version.V8 {
+		return Lineage{}
+	}
+	return m.lineage
+}
 
 // noteEntry is called for each entry, in the log's order. e is zero for one of Raft's own.
 func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {

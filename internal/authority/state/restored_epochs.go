@@ -6,7 +6,6 @@ import (
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A restored cluster begins a chain of epochs of its own, so that no node or backup of the old one passes. But clients bring numbers, marks
@@ -25,14 +24,6 @@ func (m *Machine) allEpochs() epoch.Chain {
 		return slices.Concat(epoch.Chain{restoreAt(m.epochs[0].GetFork(), m.floor)}, m.epochs)
 	}
 	return m.epochs
-}
-
-// RankedEpochs returns the chain by which a feed says when each event was stored. It is nil until every server says that.
-func (m *Machine) RankedEpochs() epoch.Chain {
-	if m.version < version.V8 {
-		return nil
-	}
-	return m.allEpochs()
 }
 
 // restoreEpochs must come before the floor is raised.

@@ -51,24 +51,29 @@ func TestAGroupKeepsItsPositionThroughARestore(t *testing.T) {
 	}
 }
 
-func TestEachRestoreRaisesTheEpochOfLaterEventsAlone(t *testing.T) {
+func TestEachRestoreGivesLaterEventsAloneAnotherHistory(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Servers: 1})
-	for range 2 {
+	var histories []uint32
+	putOne := func() {
 		put(t, c.client(), "s", 1)
+		var now []uint32
+		for page, err := range c.client().Feed(deadline(t), driftproof.FeedOptions{Prefix: "s"}) {
+			check(t, err)
+			for _, e := range page.Events {
+				now = append(now, e.History)
+			}
+		}
+		if n := len(histories); len(now) != n+1 || !slices.Equal(now[:n], histories) || now[n] == 0 || slices.Contains(histories, now[n]) {
+			t.Fatalf("the events had the histories %v, and now have %v", histories, now)
+		}
+		histories = now
+	}
+	for range 2 {
+		putOne()
 		info, err := c.client().Describe(deadline(t), "s")
 		check(t, err)
 		c = restore(t, c.backup(), freePort(t), nil, "--above", fmt.Sprint(info.Token))
 	}
-	put(t, c.client(), "s", 1)
-	var epochs []uint64
-	for page, err := range c.client().Feed(deadline(t), driftproof.FeedOptions{Prefix: "s"}) {
-		check(t, err)
-		for _, e := range page.Events {
-			epochs = append(epochs, e.Epoch)
-		}
-	}
-	if len(epochs) != 3 || epochs[0] != 1 || epochs[1] <= epochs[0] || epochs[2] <= epochs[1] {
-		t.Errorf("the events have the epochs %v", epochs)
-	}
+	putOne()
 }

@@ -3,12 +3,13 @@ package server_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof"
 )
 
-// An inbox's events all have one token, so only the epoch tells a reader that a number has been used again.
+// An inbox's events all have one token, so only the history tells a reader that a number has been used again.
 func TestAFeedSaysWhichEventsCameAfterARecovery(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	put := func(word string) {
@@ -24,6 +25,20 @@ func TestAFeedSaysWhichEventsCameAfterARecovery(t *testing.T) {
 	saved := t.TempDir()
 	c.saveLogs(saved)
 	put("lost")
+	// histories returns each event's, by its number from 1.
+	histories := func(most int) (all []uint32) {
+		for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Prefix: "s", MaxEvents: most}) {
+			c.check(err)
+			for _, e := range page.Events {
+				all = append(all, e.History)
+			}
+		}
+		if len(all) != 80 || slices.Contains(all, 0) {
+			t.Fatalf("the events have the histories %v", all)
+		}
+		return all
+	}
+	before := histories(0)
 	for _, n := range c.layout.Servers {
 		c.until("the events are in merged runs", func() bool { return len(c.files(n, "*-L2-*")) >= 2 })
 	}
@@ -40,17 +55,10 @@ func TestAFeedSaysWhichEventsCameAfterARecovery(t *testing.T) {
 	c.vouchOnceHalted()
 	put("new")
 	for _, most := range []int{0, 7} {
-		var last driftproof.Event
-		for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Prefix: "s", MaxEvents: most}) {
-			c.check(err)
-			for _, e := range page.Events {
-				if last = e; e.Seq <= 40 && e.Epoch != 1 || e.Seq > 40 && (e.Epoch <= 1 || e.Epoch >= uint64(e.Token)) {
-					t.Fatalf("event %d, with the token %d, has the epoch %d", e.Seq, e.Token, e.Epoch)
-				}
+		for i, history := range histories(most) {
+			if i < 40 && history != before[i] || i >= 40 && slices.Contains(before, history) {
+				t.Fatalf("event %d has the history %d, and its number had %d", i+1, history, before[i])
 			}
-		}
-		if last.Seq != 80 {
-			t.Errorf("the feed ends with event %d", last.Seq)
 		}
 	}
 }
