@@ -81,4 +81,7 @@ Release 0.8.0 added two headers and allows one request in flight. These figures 
 | Parquet in a folder | 0.7.0 | 2.8, 2.8, 3.4 | 1.2 to 2.5 µs | 1.9 to 2.3 µs |
 | | 0.8.0 | 3.0, 3.2, 3.2 | 1.2 to 1.4 µs | 2.1 to 2.3 µs |
 
-Each is over twice the 200,000 a second that a copy must do, so nothing was tuned. Neither Debian nor conda-forge has a real broker. The mock broker of librdkafka 2.0.2 is no substitute, since franz-go cannot read its first answer.
+The change from the epoch to the history was timed with one share and kfake, three times each in turn, on a busy machine. A thousand events took 0.45 to 0.47 s either way. A million took 4.0, 3.1 and 3.5 s before, and 3.4, 4.6 and 3.9 s after.
+The servers used 2.6 to 4.3 s of CPU before, and 2.4 to 5.3 s after, so these runs are too noisy to show the cost.
+
+Each of the table's rates is over twice the 200,000 a second that a copy must do, so nothing was tuned. Neither Debian nor conda-forge has a real broker. The mock broker of librdkafka 2.0.2 is no substitute, since franz-go cannot read its first answer.
