@@ -26,6 +26,9 @@ func (r *Replica) logCommand(c state.Administered, index uint64) {
 	spaced, _ := protojson.Marshal(req.ProtoReflect().Get(body).Message().Interface()) // it was parsed, so neither can fail
 	details, _ := json.Marshal(json.RawMessage(spaced))
 	attrs := []any{"command", body.Name(), "key", c.KeyName, "key_id", req.GetKeyId(), "request", fmt.Sprintf("%.1024s", details)}
+	if c.NewKey != 0 {
+		attrs = append(attrs, "new_key_id", c.NewKey)
+	}
 	if index != 0 {
 		attrs = append(attrs, "index", index)
 	}

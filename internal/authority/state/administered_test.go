@@ -21,3 +21,11 @@ func TestResizesAndChangesOfSetsAreReportedWithTheirKey(t *testing.T) {
 		}
 	}
 }
+
+func TestANewKeyIsReportedWithItsID(t *testing.T) {
+	r := lockedRig(t)
+	id := r.doAs(1, numberedKey(2, pb.Role_ROLE_READ, "")).GetKey().GetId()
+	if got := r.out.Administered; len(got) != 1 || id == 0 || got[0].NewKey != id {
+		t.Errorf("key %d was reported as %v", id, got)
+	}
+}

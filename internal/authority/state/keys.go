@@ -91,13 +91,16 @@ func (kr *keyring) addKeyAbove(id uint64, k *pb.Key) *pb.Key {
 	return k
 }
 
-// lastLostKey is at least the id of any key that a recovery has lost, which the servers' outage_keys may still name.
+// lastLostKey is at least the id of any key that a recovery or a restore has lost, which the servers' outage_keys may still name.
 // The floor of the tokens serves, since it rises faster than keys are created.
 func (m *Machine) lastLostKey() uint64 {
-	if !m.has(freshKeyIDs) {
-		return 0
+	switch {
+	case m.has(restoredKeyIDs):
+		return uint64(max(m.floor, m.recoveryFloor))
+	case m.has(freshKeyIDs):
+		return uint64(m.recoveryFloor)
 	}
-	return uint64(m.recoveryFloor)
+	return 0
 }
 
 // forgets reports whether each new key takes the place of a revoked one. Once it does, it always will.

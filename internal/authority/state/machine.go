@@ -127,6 +127,8 @@ type Administered struct {
 	Request *pb.Request
 	KeyName string
 	Err     error
+	// NewKey is the id of the key that it has created, or 0.
+	NewKey uint64
 }
 
 // Counted yields the appends and the parts whose events the entry stored.
@@ -236,7 +238,11 @@ func (m *Machine) applyCommands(commands []*pb.Request) {
 		r.KeyId = m.KeyOf(r)
 		response, err := m.command(r)
 		if wire.IsStamped(r) || r.GetErase() != nil || r.GetSplitGroup() != nil || r.GetChangeSet() != nil {
-			m.out.Administered = append(m.out.Administered, Administered{r, m.KeyName(r.GetKeyId()), err})
+			c := Administered{Request: r, KeyName: m.KeyName(r.GetKeyId()), Err: err}
+			if r.GetCreateKey() != nil && err == nil {
+				c.NewKey = response.GetKey().GetId()
+			}
+			m.out.Administered = append(m.out.Administered, c)
 		}
 		m.reindex()
 		if !m.out.Quiet {

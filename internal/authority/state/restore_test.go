@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestARestoreFindsRoomForAnAdminKeyAtTheLimit(t *testing.T) {
@@ -25,5 +26,23 @@ func TestARestoreFindsRoomForAnAdminKeyAtTheLimit(t *testing.T) {
 	}
 	if _, err := m.authenticate(fmt.Append(nil, maxKeys-1)); err == nil {
 		t.Error("the secret of the key that gave way opens the new one")
+	}
+}
+
+// The servers' outage_keys may name a key that was created after the backup.
+func TestARestoredClusterGivesNoKeyTheIDOfOneThatItsBackupLacks(t *testing.T) {
+	const floor = 1 << 40
+	for _, keepsKeys := range []bool{true, false} {
+		r := lockedRig(t)
+		r.restore(floor)
+		r.must(&pb.ClusterVersion{Version: version.V8})
+		if keepsKeys {
+			r.doAs(1, numberedKey(2, pb.Role_ROLE_READ, ""))
+		} else if err := r.m.Restore().AddKey(numberedKey(2, pb.Role_ROLE_ADMIN, "")); err != nil {
+			t.Fatal(err)
+		}
+		if keys := r.m.ValidKeys(); len(keys) != 2 || keys[1].GetId() <= floor {
+			t.Errorf("the keys are %v", keys)
+		}
 	}
 }

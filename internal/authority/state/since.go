@@ -55,6 +55,7 @@ const (
 	distinctGroups   applyRule = version.V4 // a new group's "scans" and "scans*" differ
 	keyLimits        applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
 	freshKeyIDs      applyRule = version.V6 // a key that is created after a recovery gets no id that a lost one may have had
+	restoredKeyIDs   applyRule = version.V8 // nor does one that is created after a restore
 	freshVerdicts    applyRule = version.V6 // a member stops counting as failing as soon as most of its shards do not fail
 	clockLeaps       applyRule = version.V6 // a leap of a worker's clock does not count toward its rate
 	partsFollowPools applyRule = version.V6 // a seek or a skip takes turns with the deletion and the shrinking of its pool
