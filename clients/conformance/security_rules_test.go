@@ -10,6 +10,7 @@ func init() {
 	}
 	add("NoKeyIsSentBeforeTheRevocationsAreKnown", true, noKeyIsSentBeforeTheRevocationsAreKnown)
 	add("AClientThatWasAwayAsksWhatIsRevoked", true, aClientThatWasAwayAsksWhatIsRevoked)
+	add("JoinedCAFilesMayEachHaveAByteOrderMark", true, joinedCAFilesMayEachHaveAByteOrderMark)
 	add("ABalancerWithManyDoorsServesAfterARevocation", true, aBalancerWithManyDoorsServesAfterARevocation)
 	add("EveryAddressOfANameIsAskedWhatIsRevoked", true, everyAddressOfANameIsAskedWhatIsRevoked)
 	add("AClientBeyondLoopbackSaysWhichClusterItMeans", false, aClientBeyondLoopbackSaysWhichClusterItMeans)

@@ -6,8 +6,12 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/security"
 )
 
 // revokeAStranger revokes a certificate that no node uses, and waits until the door tells its clients.
@@ -35,4 +39,19 @@ func aCAThatIsNoRootIsTrusted(w *world) {
 	d := w.driver(longLease, "DRIFTPROOF_CA="+file)
 	d.acquire("dock")
 	d.append("dock", "", "a").succeeds()
+}
+
+func joinedCAFilesMayEachHaveAByteOrderMark(w *world) {
+	dir := w.TempDir()
+	_, err := security.NewAuthority(dir, "other", time.Now())
+	w.must(err)
+	var joined []byte
+	for _, file := range []string{security.FilesIn(dir).CA, w.cluster.CAFile()} {
+		text, err := os.ReadFile(file)
+		w.must(err)
+		joined = fmt.Appendf(joined, "\uFEFF%s", text)
+	}
+	file := filepath.Join(dir, "joined.pem")
+	w.must(os.WriteFile(file, joined, 0o600))
+	w.driver(longLease, "DRIFTPROOF_CA="+file).acquire("dock")
 }

@@ -74,7 +74,7 @@ func (c kafkaCmd) security() (options []kgo.Opt, _ error) {
 	secure := &tls.Config{MinVersion: tls.VersionTLS12}
 	if c.CA != "" {
 		secure.RootCAs = x509.NewCertPool()
-		if pem, err := disk.ReadText(c.CA); err != nil {
+		if pem, err := disk.ReadPEM(c.CA); err != nil {
 			return nil, err
 		} else if !secure.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no certificate", c.CA)

@@ -132,7 +132,7 @@ func LoadCA(path string) (*CA, error) {
 }
 
 func (ca *CA) read() error {
-	pem, err := disk.ReadText(ca.path)
+	pem, err := disk.ReadPEM(ca.path)
 	if err != nil {
 		return fmt.Errorf("reading the CA: %w", err)
 	}

@@ -79,11 +79,11 @@ func newAuthority(dir, name string, older []byte, now time.Time) (*Authority, er
 
 // LoadAuthority reads the CA that NewAuthority made in dir.
 func LoadAuthority(dir string) (*Authority, error) {
-	trusted, err := disk.ReadText(filepath.Join(dir, CAFile))
+	trusted, err := disk.ReadPEM(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
-	key, err := disk.ReadText(filepath.Join(dir, caKeyFile))
+	key, err := disk.ReadPEM(filepath.Join(dir, caKeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func certificateIn(dir string) (*x509.Certificate, error) {
 
 // ReadCertificate returns the first certificate in a PEM file.
 func ReadCertificate(path string) (*x509.Certificate, error) {
-	text, err := disk.ReadText(path)
+	text, err := disk.ReadPEM(path)
 	if err != nil {
 		return nil, err
 	}

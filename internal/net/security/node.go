@@ -3,6 +3,7 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -32,6 +33,7 @@ type Node struct {
 
 	reloading            sync.Mutex
 	onDropped, onRenewal []func()
+	doorHost             string // or "" if the node has no clients
 }
 
 type credentials struct {
@@ -79,7 +81,7 @@ func (n *Node) Reload() (changed bool, err error) {
 	defer n.reloading.Unlock()
 	next := &credentials{roots: x509.NewCertPool()}
 	for i, path := range []string{n.files.Cert, n.files.Key, n.files.CA} {
-		if next.pem[i], err = disk.ReadText(path); err != nil {
+		if next.pem[i], err = disk.ReadPEM(path); err != nil {
 			return false, fmt.Errorf("reading a TLS file: %w", err)
 		}
 	}
@@ -120,7 +122,7 @@ func (n *Node) Reload() (changed bool, err error) {
 		if old.checkAsClient(wall) != nil && next.checkAsClient(wall) == nil {
 			now = wall
 		}
-		if err := next.checkAsClient(now); err != nil && old.checkAsClient(now) == nil {
+		if err := cmp.Or(next.checkAsClient(now), keepsNames(old.chain[0], chain[0], n.doorHost)); err != nil && old.checkAsClient(now) == nil {
 			return false, fmt.Errorf("clients would refuse %s: %w", n.files.Cert, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"math/big"
 	"net"
 	"os"
@@ -274,4 +275,40 @@ func TestFilesMayComeFromAWindowsEditor(t *testing.T) {
 func TestKnownBugAClockThatIsBehindAcceptsAnExpiredCertificate(t *testing.T) {
 	ca := must(NewAuthority(t.TempDir(), "c", epoch))
 	knownbug.Expect(t, accepts(start(t, ca, one, year*3/4, year/2), start(t, ca, two, 0, 0)) == nil, "a node whose clock is behind accepts an expired certificate")
+}
+
+func TestJoinedCAFilesMayEachHaveAByteOrderMark(t *testing.T) {
+	first, second := must(NewAuthority(t.TempDir(), "c", epoch)), must(NewAuthority(t.TempDir(), "c", epoch))
+	a, b := start(t, first, one, 0, 0), start(t, second, two, 0, 0)
+	check(t, WriteFile(a.files.CA, fmt.Appendf(nil, "\uFEFF%s\uFEFF%s", must(os.ReadFile(a.files.CA)), must(os.ReadFile(b.files.CA)))))
+	_, err := a.Reload()
+	check(t, err, accepts(a, b))
+}
+
+func TestANewCertificateMustKeepTheNamesThatClientsDial(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	for _, c := range []struct {
+		door, old, next string
+		loads           bool
+	}{
+		{"db1:7400", "db1 localhost", "db2 localhost", false},
+		{"10.0.0.1:7400", "10.0.0.1 localhost", "localhost", false},
+		{"db1:7400", "balancer", "", false},
+		{"db1:7400", "10.0.0.9", "other", false},
+		{"db1:7400", "db1 balancer", "db1", true},
+		{"db1.test:7400", "db1.test", "*.test", true},
+		{"db1:7400", "*.test", "*.test other", true},
+		{"db1:7400", "balancer", "db1", true},
+		{"db1:7400", "", "", true},
+		{"", "store1", "", true}, // a storage node has no clients
+	} {
+		dir := t.TempDir()
+		check(t, ca.Issue(dir, one, strings.Fields(c.old), epoch, year))
+		n := must(Load(FilesIn(dir), one, new(clock.Manual)))
+		n.ServesClientsAt(c.door)
+		check(t, ca.Issue(dir, one, strings.Fields(c.next), epoch, year))
+		if changed, err := n.Reload(); changed != c.loads || err != nil && !strings.Contains(err.Error(), "clients would refuse") {
+			t.Errorf("%+v gives %v and %v", c, changed, err)
+		}
+	}
 }

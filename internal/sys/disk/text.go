@@ -14,3 +14,9 @@ func ReadText(path string) ([]byte, error) {
 	}
 	return bytes.TrimPrefix(text, []byte("\uFEFF")), err
 }
+
+// ReadPEM is ReadText for a file that may have been joined from several, each with a mark. A block behind one would be passed over.
+func ReadPEM(path string) ([]byte, error) {
+	text, err := ReadText(path)
+	return bytes.ReplaceAll(text, []byte("\uFEFF"), nil), err
+}
