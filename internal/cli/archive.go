@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,9 +18,19 @@ import (
 
 // archiveFlags set up a server's object storage.
 type archiveFlags struct {
-	Archive      string   `env:"DRIFTPROOF_ARCHIVE" file:"or URL" placeholder:"URL" help:"Attach this archive if the cluster has none: s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or a folder that all nodes share. The same on every server and storage node. See 'driftproof archive'."`
-	ArchiveAfter age      `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
-	IndexCache   byteSize `env:"DRIFTPROOF_INDEX_CACHE" default:"50GB" placeholder:"SIZE" help:"Keep this much of the archived runs' indexes on the local disk. The rest is read from the archive. The default is 50GB."`
+	Archive      string    `env:"DRIFTPROOF_ARCHIVE" file:"or URL" placeholder:"URL" help:"Attach this archive if the cluster has none: s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or a folder that all nodes share. The same on every server and storage node. See 'driftproof archive'."`
+	ArchiveAfter age       `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
+	IndexCache   cacheSize `env:"DRIFTPROOF_INDEX_CACHE" default:"50GB" placeholder:"SIZE" help:"Keep this much of the archived runs' indexes on the local disk. The rest is read from the archive. The default is 50GB."`
+}
+
+// cacheSize is a byteSize that needs a unit where bytes cannot be meant. With 0 or 1, nothing is kept.
+type cacheSize byteSize
+
+func (s *cacheSize) UnmarshalText(text []byte) error {
+	if n, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil && n > 1 && n < 1e6 {
+		return fmt.Errorf("%d would be bytes: give a unit, such as %dGB", n, n)
+	}
+	return (*byteSize)(s).UnmarshalText(text)
 }
 
 func (f archiveFlags) storageOptions(cluster string) (o storage.Options, err error) {

@@ -120,6 +120,9 @@ func (path configFile) flagText(flag *kong.Flag, value any) (string, error) {
 		words[i] = fmt.Sprint(item)
 	}
 	text := strings.Join(words, " ")
+	if flag.Tag.Has("file") && text != setting.Trim(text) {
+		return "", fmt.Errorf("%q begins or ends with white space: remove that, or write %q if it is really part of the name", text, exactPath(text))
+	}
 	isURL := flag.Tag.Get("file") == "or URL" && archive.IsURL(text)
 	if flag.Tag.Has("file") && !isURL && text != "" && !filepath.IsAbs(text) {
 		if text[0] == '~' || text[0] == '$' {
@@ -129,6 +132,17 @@ func (path configFile) flagText(flag *kong.Flag, value any) (string, error) {
 	}
 	trial := *flag.Value // parsing marks a value as set
 	return text, trial.Parse(kong.Scan().PushTyped(text, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem())
+}
+
+// exactPath is another spelling of a path, with no white space at either end.
+func exactPath(path string) string {
+	if !filepath.IsAbs(path) {
+		path = "./" + path
+	}
+	if path != setting.Trim(path) {
+		path += "/"
+	}
+	return path
 }
 
 func nearest(word string, known []string) string {

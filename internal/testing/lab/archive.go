@@ -35,7 +35,7 @@ func (h *host) useArchive() {
 	for _, p := range h.with(serverRole, storageRole) {
 		p.args = append(p.args, "--archive", h.archive, "--archive-after", h.scenario.History.KeepLocal().String())
 		if h.indexCache > 0 {
-			p.args = append(p.args, fmt.Sprint("--index-cache=", h.indexCache))
+			p.args = append(p.args, fmt.Sprint("--index-cache=", h.indexCache, "B"))
 		}
 		p.env = append(p.env, bucket.Env()...)
 	}
