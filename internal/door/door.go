@@ -70,8 +70,9 @@ type Voter interface {
 	KeepPassSecret(secret []byte)
 	// InReadersTurn runs work within the readers' share of the server's cores. reader, which is comparable, says whose time it is.
 	InReadersTurn(ctx context.Context, reader any, work func() error) error
-	// Whole says why the server may lack what the cluster had a moment ago, or returns nil. It may wait for the leader.
-	Whole() error
+	// Whole says why the server may lack what the cluster had a moment ago, or with afresh what it has now, or returns nil.
+	// It may wait for the leader.
+	Whole(afresh bool) error
 }
 
 // Door serves clients.
@@ -127,7 +128,7 @@ type Door struct {
 // Start links a door to the servers. Call Serve to take clients.
 func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, name: strconv.FormatUint(rand.Uint64(), 16), conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
-	d.paths.byTicket, d.places.byKey = map[datagram.Ticket]*path{}, map[uint64]int{}
+	d.paths.byTicket, d.paths.byKey, d.places.byKey = map[datagram.Ticket]*path{}, map[uint64]int{}, map[uint64]int{}
 	d.frameRoom.all = semaphore.NewWeighted(maxArriving)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
@@ -139,6 +140,9 @@ func Start(cfg Config) *Door {
 	d.publishIntakes.New = func() any { return d.bundler.NewIntake(publishOutlet{}) }
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
+	if cfg.Credentials != nil && !cfg.OnlyHTTP {
+		cfg.Credentials.ServesClientsAt(cfg.Addr)
+	}
 	d.learnOwnSecret()
 	d.announce(&pb.Topology{Members: cfg.Seeds})
 	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onAnyTopology, Members: d.announce, Leader: d.onLeader, Epoch: d.onEpoch,

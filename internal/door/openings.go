@@ -73,7 +73,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 		}
 		if old := t.byTicket[o.Ticket]; old != nil && o.Number <= old.number {
 			answers = append(answers, socket.Packet{Data: old.opened, Peer: o.from}) // which the sender of an earlier opening cannot read
-		} else if handle, ok := t.reserve(); ok {
+		} else if handle, ok := t.reserve(o.Ticket.KeyID()); ok {
 			made = append(made, &path{usedAt: d.beats.Load(), keyID: o.Ticket.KeyID(), permit: o.Permit, peer: o.from,
 				pathOrigin: &pathOrigin{ticket: o.Ticket, handle: handle, number: o.Number}})
 		}
@@ -83,6 +83,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 	for _, p := range made {
 		if end, opened, err := batch[p.ticket].Accept(key, p.handle); err == nil {
 			p.Path, p.opened = end, opened
+			d.bundler.NoteKeyID(p.permit.Binding, p.keyID)
 			answers = append(answers, socket.Packet{Data: opened, Peer: p.peer})
 		}
 	}
@@ -91,7 +92,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 	defer t.mu.Unlock()
 	for _, p := range made {
 		if p.opened == nil || !d.passes.Takes(p.ticket) { // its generation may have just ended
-			t.free = append(t.free, p.handle)
+			t.release(p)
 			continue
 		}
 		if old := t.byTicket[p.ticket]; old != nil {

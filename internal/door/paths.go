@@ -63,29 +63,39 @@ type paths struct {
 	byHandle []*path
 	free     []uint32
 	byTicket map[datagram.Ticket]*path
+	byKey    map[uint64]int // how many handles each API key holds
 }
 
 func (d *Door) refusesPath(keyID uint64, permit datagram.Permit) bool {
 	return d.upstream.Barred(keyID) || d.upstream.Epochs().FoundedAfter(permit.Founding)
 }
 
-func (t *paths) reserve() (handle uint32, ok bool) {
+// reserve gives a key its share of the paths, by the rule for connections. release must follow.
+func (t *paths) reserve(keyID uint64) (handle uint32, ok bool) {
+	if left := maxPaths - len(t.byHandle) + len(t.free); left == 0 || keyID != 0 && t.byKey[keyID]/heldPerFree >= left {
+		return 0, false
+	}
+	t.byKey[keyID]++
 	if n := len(t.free); n > 0 {
 		handle, t.free = t.free[n-1], t.free[:n-1]
 		return handle, true
 	}
-	if len(t.byHandle) == maxPaths {
-		return 0, false
-	}
 	t.byHandle = append(t.byHandle, nil)
 	return uint32(len(t.byHandle) - 1), true
+}
+
+func (t *paths) release(p *path) {
+	t.byHandle[p.handle], t.free = nil, append(t.free, p.handle)
+	if t.byKey[p.keyID]--; t.byKey[p.keyID] == 0 {
+		delete(t.byKey, p.keyID)
+	}
 }
 
 // removePath needs the lock of the paths.
 func (d *Door) removePath(p *path) {
 	t := &d.paths
 	d.sessions.dropPath(p)
-	t.byHandle[p.handle], t.free = nil, append(t.free, p.handle)
+	t.release(p)
 	delete(t.byTicket, p.ticket)
 }
 

@@ -44,11 +44,15 @@ func (r *pathRig) arrive(packet []byte, fromPort uint16) {
 }
 
 func newPathRig(t *testing.T, never ...time.Duration) (r *pathRig, opening []byte) {
+	return newPathRigOf(t, 0, never...)
+}
+
+func newPathRigOf(t *testing.T, keyID uint64, never ...time.Duration) (r *pathRig, opening []byte) {
 	r = &pathRig{rig: newRig(t, never...), sent: make(chan socket.Packet, 100), opened: make(chan struct{})}
 	r.door.ServeDatagrams(r)
 	var given pb.Response
 	r.until("the door issues a pass", func() bool {
-		coded, _ := r.door.passes.Refresh(nil, 0, new(datagram.Permit), 0)
+		coded, _ := r.door.passes.Refresh(nil, keyID, &datagram.Permit{Binding: wire.Binding(keyID)}, 0)
 		return must(&given, wire.ParseMessage(coded, &given)).GetPass() != nil
 	})
 	near, far := net.Pipe()

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -28,7 +29,16 @@ func (d *Door) ReachesAServer() bool {
 }
 
 // Ready says why clients should not be sent to this door now, or a restart not go on to the next node, or returns nil.
-func (d *Door) Ready() error {
+func (d *Door) Ready() error { return d.ready(false) }
+
+// ReadyFor is Ready for a probe on the connection that ctx names. No clock need show a pause, so a server asks a majority each
+// time. It does not for its own clients, which all probe when answers are late, and whose real calls show what is wrong.
+func (d *Door) ReadyFor(ctx context.Context) error {
+	c := httpConnOf(ctx)
+	return d.ready(c == nil || !c.keyed.Load())
+}
+
+func (d *Door) ready(afresh bool) error {
 	switch {
 	case !d.InTouch():
 		return errNoLeader
@@ -39,7 +49,7 @@ func (d *Door) Ready() error {
 	case d.cfg.Server != 0 && !d.upstream.View().Serves(d.cfg.Server):
 		return errors.New("the server has not caught up with the leader")
 	case d.cfg.Voter != nil:
-		return d.cfg.Voter.Whole()
+		return d.cfg.Voter.Whole(afresh)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
@@ -22,6 +23,11 @@ func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply upstream.
 	}
 	if err := d.checkNotBarred(key); err != nil && !barsItsSender(key, req) {
 		reply(wire.AppendMessage(nil, pb.Failure(err)))
+		return
+	}
+	if key.GetRole() < pb.Role_ROLE_WRITE && wire.Lane(req) == wire.KindRenewals { // or it would count as a worker's load
+		reply(wire.Failure(pb.Code_CODE_DENIED, "this needs the write role, and the key %q has the %s role", key.GetName(),
+			strings.ToLower(strings.TrimPrefix(key.GetRole().String(), "ROLE_"))))
 		return
 	}
 	reply = d.onceServersKnow(key, req, reply)

@@ -28,6 +28,12 @@ We looked for a way with no clock, and found none. If a reader takes a page with
 
 A page that is in hand or on the wire, or that a check whose answer is on the wire allows, still comes. That is an assumption.
 
+## Retention's trims
+
+A later trial had a Go reader work through a stream while an age limit trimmed it, and another goroutine call `Describe` in a loop. In six runs of six, the reader got 153 to 323 more events after `Describe` had shown the trim, all within 0.4 ms, and then the error.
+A busy reader can go on for 40 ms. We left that as it is. A command's trim has an answer to hold back, and retention's has none: it shows in every description, error, status and metric. The reader has the same inputs as in a run where the trim
+came 40 ms later, which no rule forbids, and the events are the right ones. Nor would stopping the pushes first help, since the page in hand would still come.
+
 ## Cost
 
 A trim takes 50 ms longer while its stream is being read by push, or a server is down. Streams share 16,384 counters, so with many followed streams most trims wait. Each server spends 256 KiB on them.

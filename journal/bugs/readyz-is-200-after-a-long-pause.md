@@ -29,4 +29,11 @@ A probe of a server may cost one round of heartbeats every 2 s, and may wait up 
 
 A later test on virtual time, `TestAServerThatWakesFromAPauseIsNotReady`, still got 200 after a pause of 2.1 s on a slow clock: the barrier counted for 2 s, and the door noticed only 3 s.
 A barrier now counts only if the server's beats have kept up with its clock since, to within 0.5 s. A barrier for every probe would need no clock, but three clients probe whenever
-an answer is late, and would then wait behind apply. A pause that is hidden from every clock still gives 200 until the links fall silent.
+an answer is late, and would then wait behind apply.
+
+## A pause that no clock shows
+
+That still gave 200 until the links fell silent, as `TestAServerIsNotReadyAfterAPauseThatNoClockShows` showed. Only a message that is sent after the probe has come can rule it out. So a server now runs a barrier for each probe
+on a connection that has shown no key, which is how load balancers, Kubernetes and operators come. It costs a round of heartbeats, and such a probe waits for apply.
+
+A client's probe on its own connection, and gRPC's health check, still go by the last barrier, for the reason above. So do gateways and storage nodes, which go by their links. After a hidden pause, each of them has the inputs of a node that was cut off a moment ago.

@@ -43,10 +43,10 @@ func (b *lastBarrier) ranSince(beats int64, c clock.Clock) bool {
 	return b.passedLately(c) && c.Boot().Sub(*b.began.Load()) < time.Duration(beats)*beat+shortestPause
 }
 
-// caughtUpLately fails unless the server has applied all that the cluster had committed a moment ago.
+// caughtUpLately fails unless the server has applied all that the cluster had committed a moment ago, or with afresh just now.
 // What Raft last heard from the leader does not show that, since it may date from before a pause.
-func (r *Replica) caughtUpLately() error {
-	if r.lastBarrier.ranSince(r.beats.Load(), r.cfg.Clock) {
+func (r *Replica) caughtUpLately(afresh bool) error {
+	if !afresh && r.lastBarrier.ranSince(r.beats.Load(), r.cfg.Clock) {
 		return nil
 	}
 	ctx, cancel := clock.WithTimeout(r.ctx, clock.Steady(r.cfg.Clock), readyTimeout)

@@ -125,8 +125,8 @@ func (r *Replica) stored() (sum monitor.Stored) {
 
 // Whole implements door.Voter. A rolling restart goes by it, and must not take the next server while this one lacks events.
 // It does not wait for a set that the server is only joining, nor for events that no peer can give.
-func (r *Replica) Whole() error {
-	if err := r.caughtUpLately(); err != nil {
+func (r *Replica) Whole(afresh bool) error {
+	if err := r.caughtUpLately(afresh); err != nil {
 		return err
 	}
 	if r.whole.Load() {

@@ -25,7 +25,7 @@ const (
 type meter struct {
 	taken, refused atomic.Uint64
 	rate           atomic.Uint64          // a second, or 0 for no limit
-	key            atomic.Pointer[pb.Key] // nil while the door has only had datagrams from it
+	key            atomic.Pointer[pb.Key] // has no name while the door has only had datagrams from it
 
 	mu     sync.Mutex
 	paidAt clock.Instant // when the rate will have covered all that was taken
@@ -123,6 +123,15 @@ func (s *Bundler) NoteKey(key *pb.Key) {
 	defer s.meters.mu.Unlock()
 	if m := s.meters.of(wire.BindingOf(key)); m != nil {
 		m.key.Store(key)
+	}
+}
+
+// NoteKeyID is NoteKey for a key that may come only by datagram, which gives no name.
+func (s *Bundler) NoteKeyID(binding wire.Binding, id uint64) {
+	s.meters.mu.Lock()
+	defer s.meters.mu.Unlock()
+	if m := s.meters.of(binding); m != nil && m.key.Load() == nil {
+		m.key.Store(&pb.Key{Id: id})
 	}
 }
 

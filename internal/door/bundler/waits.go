@@ -79,7 +79,7 @@ func (s *Bundler) LogSlowest(logger *slog.Logger) {
 		facts = append(facts, "client", from.String())
 	}
 	if a.meter != nil {
-		facts = append(facts, "key", a.meter.key.Load().GetName())
+		facts = append(facts, "key", a.meter.key.Load().GetName(), "key_id", a.meter.key.Load().GetId())
 	}
 	logger.Info("the slowest append of the last second", facts...)
 }

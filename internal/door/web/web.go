@@ -49,7 +49,7 @@ func Start(c Config) *Site {
 	mux.HandleFunc("GET /revoked", c.serveRevoked)
 	serveStatusPage(mux)
 	serveStandardGRPC(mux, c.Door, c.Clock)
-	c.serveProbes(mux, c.Door.Ready)
+	c.serveProbes(mux, c.Door.ReadyFor)
 	return c.start(mux)
 }
 

@@ -19,7 +19,12 @@ func (w *world) isReady(n *node) bool {
 }
 
 // Heartbeats and a probe wait for the server during its pause, and nothing newer reaches it.
-func TestAServerThatWakesFromAPauseIsNotReady(t *testing.T) {
+func TestAServerThatWakesFromAPauseIsNotReady(t *testing.T) { wakeFromPauses(t, 1) }
+
+func TestAServerIsNotReadyAfterAPauseThatNoClockShows(t *testing.T) { wakeFromPauses(t, 0.001) }
+
+// The server's clocks run at this share of their rate during each pause.
+func wakeFromPauses(t *testing.T, share float64) {
 	tell(t, func(w *world, _ dice) {
 		for i, pause := range []time.Duration{time.Second, 2100 * time.Millisecond, 2900 * time.Millisecond, 8 * time.Second} {
 			servers := w.cluster.serversNow()
@@ -29,7 +34,7 @@ func TestAServerThatWakesFromAPauseIsNotReady(t *testing.T) {
 					w.sleep(100 * time.Millisecond)
 				}
 			})
-			w.locked(func() { n.process.pauses++ })
+			w.locked(func() { n.process.pauses++; n.process.setClock(0, n.process.rate*share) })
 			w.sleep(200 * time.Millisecond)
 			var others []*host
 			for _, other := range w.cluster.nodes {
@@ -39,7 +44,11 @@ func TestAServerThatWakesFromAPauseIsNotReady(t *testing.T) {
 			}
 			heal := w.cutBothWays(n.host, others)
 			w.observer.AfterFunc(pause-200*time.Millisecond, func() {
-				w.locked(func() { n.process.pauses--; n.process.resumed.Broadcast() })
+				w.locked(func() {
+					n.process.setClock(0, n.process.rate/share)
+					n.process.pauses--
+					n.process.resumed.Broadcast()
+				})
 			})
 			for range 30 {
 				w.assert(!w.isReady(n), "%v is ready after a pause of %v, and has heard nobody since", n, pause)
