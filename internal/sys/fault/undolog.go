@@ -83,8 +83,18 @@ type sizedReader interface {
 	Size() int64
 }
 
+// ErrUndoLog marks a failure of the injector itself, which the process cannot tell from one of its disk.
+var ErrUndoLog = errors.New("the fault injector cannot write its undo log")
+
 // add takes nil for a step without data.
 func (l *undoLog) add(s step, path string, data sizedReader) error {
+	if err := l.write(s, path, data); err != nil {
+		return fmt.Errorf("%w: %w", ErrUndoLog, err)
+	}
+	return nil
+}
+
+func (l *undoLog) write(s step, path string, data sizedReader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s.At, s.PathSize = trueClock.Boot(), int64(len(path)); data != nil {
@@ -107,6 +117,9 @@ func (l *undoLog) add(s step, path string, data sizedReader) error {
 	if _, err = l.steps.Write(append(head, path...)); err == nil && s.DataSize > 0 {
 		_, err = io.CopyBuffer(struct{ io.Writer }{l.steps}, data, l.piece[:]) // the file's ReadFrom would allocate
 	}
+	if err != nil { // a later step behind this half of one would be read as its rest, so the file ends here
+		err, l.steps = errors.Join(err, l.steps.Close()), nil
+	}
 	return err
 }
 
@@ -127,6 +140,7 @@ func keptPath(folder string, inode uint64) string {
 func folderName(t clock.Instant) string { return fmt.Sprintf("%020d", max(t, 0)) }
 
 func (l *undoLog) begin(now clock.Instant) error {
+	go l.prune(folderName(now.Add(-l.keep - 2*folderSpan))) // even if the rest fails, as it does until this frees space
 	folder := filepath.Join(l.dir, folderName(now))
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
@@ -139,7 +153,6 @@ func (l *undoLog) begin(now clock.Instant) error {
 		err = l.steps.Close()
 	}
 	l.steps, l.begun = f, now
-	go l.prune(folderName(now.Add(-l.keep - 2*folderSpan)))
 	return err
 }
 

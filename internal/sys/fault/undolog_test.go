@@ -2,9 +2,15 @@ package fault
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
+	"testing/iotest"
+	"time"
 )
 
 // The steps are only read. Undoing them would act on whatever paths the input names.
@@ -35,4 +41,23 @@ func FuzzUndoLog(f *testing.F) {
 			t.Fatalf("%d bytes were read as %d steps of %d bytes", len(log), len(steps), size)
 		}
 	})
+}
+
+// cutShort gives less data than it has announced, which leaves what a full disk leaves.
+type cutShort struct{ io.Reader }
+
+func (cutShort) Size() int64 { return 1000 }
+
+func TestAStepThatFailsHalfwayHidesNoLaterOne(t *testing.T) {
+	l := &undoLog{dir: t.TempDir(), keep: time.Hour}
+	err := l.add(step{Kind: wrote, Inode: 1}, "", cutShort{io.MultiReader(strings.NewReader("half"), iotest.ErrReader(syscall.ENOSPC))})
+	if !errors.Is(err, ErrUndoLog) || !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("the step failed with %v", err)
+	}
+	if err := l.add(step{Kind: synced, Inode: 2}, "", nil); err != nil {
+		t.Fatal(err)
+	}
+	if steps, err := readSteps(l.dir); err != nil || len(steps) != 1 || steps[0].Kind != synced {
+		t.Errorf("the log has %+v (%v)", steps, err)
+	}
 }
