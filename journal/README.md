@@ -284,6 +284,7 @@ The last column marks each entry whose design has been replaced since.
 | [storage-model](storage-model.md) | Model checking storage sets | |
 | [driftlab](driftlab.md) | Scenarios on one machine and on many | |
 | [zones-in-the-lab](zones-in-the-lab.md) | Distances and bad paths for UDP, and what they break in the simulation | |
+| [three-unexplained-runs](three-unexplained-runs.md) | A slow group, a full disk and a comparison that timed out, each reported as a broken promise | |
 | [mending-the-lab](mending-the-lab.md) | Four figures that misled: the start, the record's syncs, reads of history and lost leases | |
 | [measuring](measuring.md) | A cheaper fleet, and the baseline of 038032ff | |
 | [figures-before-version-5](measurements/figures-before-version-5.md) | Figures of earlier commits: separate machines, languages, peers, pools, inboxes and subjects | |

@@ -74,7 +74,7 @@ In memory the count stayed near the 71 windows at which upkeep now hurries, but 
 With nothing to make up, and with data in memory, it kept up.
 
 That run also ended with a violation, whose text we did not keep. With the same times on five overloaded cores, the only violation was that the age rule had passed the lab's own read-back. That is the likely one, but it is not shown.
-[A later run](measurements/release-7.md) with the same settings kept every promise.
+[A later run](measurements/release-7.md) with the same settings kept every promise. [A reproduction](three-unexplained-runs.md) has since pointed to the group, which had not finished when the lab ended it.
 
 ## What bounds the other targets
 

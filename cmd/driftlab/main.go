@@ -29,7 +29,7 @@ const (
 
 	description = `Runs a scenario against real Driftproof processes, and checks the history.
 
-Exits with 1 after a violation, 3 if only an [expect] bound was missed, 2 if there was no run to judge, and otherwise 0.
+Exits with 1 if a promise was broken or could not be checked, 3 if only an [expect] bound was missed, 2 if there was no run to judge, and otherwise 0.
 
 Examples:
 
@@ -129,7 +129,7 @@ type runCommand struct {
 	reportFlags
 	processFlags
 	Dir  string `placeholder:"DIR" help:"Put the run's folder here, which chooses the disk. The default is the temporary folder."`
-	Keep bool   `help:"Keep data, logs and the record. A failed run's logs are always kept."`
+	Keep bool   `help:"Keep data, logs and the record. A failed run's logs and report are always kept."`
 	TLS  bool   `help:"Use TLS and keys."`
 }
 
@@ -220,9 +220,14 @@ func (c *mergeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.publish(lab.Merge(ctx, s, lab.MergeOptions{
+	r, err := lab.Merge(ctx, s, lab.MergeOptions{
 		Records: c.Records, ReadBacks: c.ReadBack, Outside: c.Outside, Skew: c.Skew, TLS: lab.Credentials(c.TLS),
-	}))
+	})
+	if r != nil && r.ExitCode() == 1 && c.Report == "" {
+		c.Report = filepath.Join(c.Records[0], lab.ReportFile)
+		fmt.Fprintln(os.Stderr, "driftlab: the report is in", c.Report)
+	}
+	return c.publish(r, err)
 }
 
 func main() {

@@ -18,7 +18,7 @@ That VM's host was busier than we had hoped, and it had 24 GB of free disk. We s
 | `thousand-nodes` | 10.5 | **3** | 26 | 16.2 |
 | `thousand-nodes` | 11.8 | 0 | 17 | 16.1 |
 
-`zone-returns` gave no figure. Its five servers filled the VM's one disk, so one stopped, and another could not be read back. The lab rightly calls that a broken promise.
+`zone-returns` gave no figure. Its five servers filled the VM's one disk, so one stopped, and another could not be read back. The lab called that a broken promise, and it has [since been traced](../three-unexplained-runs.md#zone-returns-on-a-disk-that-filled).
 
 ## On a quiet machine
 

@@ -53,7 +53,7 @@ func TestCoresAreHeldAndTaken(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = h.tidy(false, false, false) }()
+	defer func() { _ = h.tidy(false, false, nil) }()
 	if err := h.layOutHere(t.Context(), false); err != nil {
 		t.Fatal(err)
 	}

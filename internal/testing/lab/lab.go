@@ -6,6 +6,7 @@
 package lab
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,9 +19,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/storage/monitor"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/lab/report"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
+
+// ReportFile is the name under which the report of a failed run is kept, with the whole text of its violations.
+const ReportFile = "report.json"
 
 // Options say how to run the processes of one host.
 type Options struct {
@@ -39,7 +45,7 @@ type RunOptions struct {
 	Options
 	// TLS turns on TLS and keys.
 	TLS bool
-	// Keep keeps that folder. Otherwise it is deleted, but for the logs of a run that failed.
+	// Keep keeps that folder. Otherwise it is deleted, but for the logs and the report of a run that failed.
 	Keep bool
 }
 
@@ -59,7 +65,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 	}
 	defer func() {
 		failed := ctx.Err() == nil && (err != nil || r.ExitCode() != 0)
-		err = errors.Join(err, h.tidy(o.Keep, failed, r != nil && (len(r.Violations) > 0 || r.HealthyLeasesLost > 0)))
+		err = errors.Join(err, h.tidy(o.Keep, failed, r))
 	}()
 	if err := h.layOutHere(ctx, o.TLS); err != nil {
 		return nil, err
@@ -71,7 +77,11 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.record}}, h.access, h.trail); r == nil || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
 	} else if err != nil {
-		r.Violations = append(r.Violations, fmt.Sprintf("the history could not be checked: %v; %s", err, h.diagnose(ctx)))
+		r.Violations = append(r.Violations, fmt.Sprintf(report.NotChecked+"the history: %v; %s", err, h.diagnose(ctx)))
+	}
+	// A node keeps a reserve for itself, but cannot where others, and the undo logs of the faults, use the same disk.
+	if free, err := disk.Dir(h.data()).Free(); err == nil && free < monitor.Reserve && r.ExitCode() == 1 {
+		r.Violations = append(r.Violations, fmt.Sprintf(report.NotChecked+"the disk that all nodes share is full, with %d MiB free: choose a larger one with --dir", free>>20))
 	}
 	h.killAll(h.processes)
 	for _, crash := range h.allCrashes() {
@@ -104,10 +114,17 @@ func (h *host) diagnose(ctx context.Context) string {
 }
 
 // tidy ends a run on one machine, and deletes what is not worth keeping.
-func (h *host) tidy(keep, failed, keepRecord bool) error {
+func (h *host) tidy(keep, failed bool, r *report.Report) error {
 	h.killAll(h.processes)
 	var errs []error
-	if keep || failed && keepRecord {
+	if !keep { // first, since the rest needs room on a disk that may be full
+		errs = append(errs, os.RemoveAll(h.data()))
+	}
+	if r != nil && (keep || failed) {
+		var text bytes.Buffer
+		errs = append(errs, r.WriteJSON(&text), os.WriteFile(filepath.Join(h.logs(), ReportFile), text.Bytes(), 0o600))
+	}
+	if keep || failed && r != nil && (len(r.Violations) > 0 || r.HealthyLeasesLost > 0) {
 		errs = append(errs, os.CopyFS(filepath.Join(h.Dir, "record"), os.DirFS(h.record)))
 	}
 	errs = append(errs, h.close())
@@ -116,7 +133,6 @@ func (h *host) tidy(keep, failed, keepRecord bool) error {
 		h.say("data, logs and the record are in %s", h.Dir)
 	case failed:
 		h.say("logs are in %s", h.logs())
-		errs = append(errs, os.RemoveAll(h.data()))
 	default:
 		errs = append(errs, os.RemoveAll(h.Dir))
 	}

@@ -132,6 +132,8 @@ func TestAServerThatDiesByItselfIsAViolation(t *testing.T) {
 	data, _ := filepath.Glob(filepath.Join(dir, "*/data"))
 	if len(logs) != 1 || len(data) != 0 {
 		t.Errorf("left the logs %q and the data %q", logs, data)
+	} else if kept, err := os.ReadFile(filepath.Join(filepath.Dir(logs[0]), ReportFile)); !strings.Contains(string(kept), "server-2 ended by itself") {
+		t.Errorf("the report that was kept is %q (%v)", kept, err)
 	}
 }
 

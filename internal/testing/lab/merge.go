@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/testing/lab/check"
@@ -45,7 +46,9 @@ func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.R
 	}
 	a.Cluster = clusterOf(run.epoch)
 	r, err := merge(ctx, s, o, a, nil)
-	if err != nil {
+	if err != nil && r != nil && len(r.Violations) > 0 {
+		return nil, fmt.Errorf("%w; these were found before that: %s", err, strings.Join(r.Violations, "; "))
+	} else if err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -127,7 +130,7 @@ type run struct {
 	checkups     []*checkup
 	rebuilds     []*rebuild
 	crashes      []string
-	compared     comparison
+	compared     *comparison
 }
 
 func readRun(s *scenario.Scenario, records []string) (*run, error) {
@@ -191,7 +194,7 @@ func (r *run) addHost(entries []entry) error {
 		case e.Rebuild != nil:
 			r.rebuilds = append(r.rebuilds, e.Rebuild)
 		case e.Compared != nil:
-			r.compared = *e.Compared
+			r.compared = e.Compared
 		case e.Crash != "":
 			r.crashes = append(r.crashes, e.Crash)
 		case e.Ended != nil && !ended:

@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/fault"
+	"github.com/driftproof/driftproof/internal/testing/lab/report"
 )
 
 type role string
@@ -175,10 +176,22 @@ func (p *process) judge(l *life, logStart int64) {
 	log = bytes.TrimSpace(log[min(logStart, int64(len(log))):])
 	l.endedOfSync = l.syncsFailed.Load() && blamesDisk.Match(log)
 	if at := panicked.FindIndex(log); at != nil {
-		p.host.crash(fmt.Sprintf("%s panicked: %.1500s", p.name, log[at[0]:]))
+		p.host.crash(fmt.Sprintf("%s panicked, and its log has the rest: %.1500s", p.name, log[at[0]:]))
 	} else if !l.doomed.Load() && !l.endedOfSync {
-		p.host.crash(fmt.Sprintf("%s ended by itself (%v): %s", p.name, l.Err(), log[bytes.LastIndexByte(log, '\n')+1:]))
+		p.host.crash(endedByItself(p.name, l.Err(), log))
 	}
+}
+
+// endedByItself describes an end that nobody asked for. The product is not to blame if the injector gave it the error.
+func endedByItself(name string, exit error, log []byte) string {
+	last := log[bytes.LastIndexByte(log, '\n')+1:]
+	if at := bytes.LastIndex(log, []byte("\ndriftproof: ")); at >= 0 { // an error may have several lines
+		last = log[at+1:]
+	}
+	if bytes.Contains(last, []byte(fault.ErrUndoLog.Error())) {
+		return fmt.Sprintf(report.NotChecked+"%s ended on a failure of the lab's own (%v): %s", name, exit, last)
+	}
+	return fmt.Sprintf("%s ended by itself (%v): %s", name, exit, last)
 }
 
 // signal sends a signal that is meant to end the process.

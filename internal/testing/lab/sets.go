@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,8 +84,21 @@ func (h *host) drainSet(ctx context.Context, o *occurrence) error {
 
 // comparison is the outcome of having every node read all that it stores.
 type comparison struct {
-	Events  uint64
-	Problem string
+	Events uint64
+	// Problem names the copies that differ, and Unchecked those that gave nothing to compare.
+	Problem, Unchecked string
+}
+
+func comparisonOf(v driftproof.Verification) *comparison {
+	var differ, unchecked []string
+	for _, p := range v.Problems {
+		if strings.Contains(p, " could not be compared: ") {
+			unchecked = append(unchecked, p)
+		} else {
+			differ = append(differ, p)
+		}
+	}
+	return &comparison{Events: v.Events, Problem: strings.Join(differ, "; "), Unchecked: strings.Join(unchecked, "; ")}
 }
 
 // compareCopies covers what the read-back does not: a server answers that from any one node of a set.
@@ -104,18 +118,25 @@ func (h *host) compareCopies(ctx context.Context) *comparison {
 		return err
 	})
 	if err != nil {
-		return &comparison{Problem: err.Error()}
+		return &comparison{Unchecked: fmt.Sprintf("the nodes were not known to have caught up after %v: %v", operationLimit, err)}
 	}
 	v, err := admin.Verify(ctx)
 	if err != nil {
-		return &comparison{Problem: err.Error()}
+		return &comparison{Unchecked: err.Error()}
 	}
-	return &comparison{Events: v.Events, Problem: strings.Join(v.Problems, "; ")}
+	return comparisonOf(v)
 }
 
 func (r *run) fillCopies(out *report.Report) {
-	if out.EventsCompared = int64(r.compared.Events); r.compared.Problem != "" {
-		out.Violations = append(out.Violations, "promise 7: not every node has a whole copy: "+r.compared.Problem)
+	if r.scenario.Cluster.StorageSets == 0 {
+		return
+	}
+	c := cmp.Or(r.compared, &comparison{Unchecked: "the record of the first storage host is missing, or ends before the comparison"})
+	if out.EventsCompared = int64(c.Events); c.Problem != "" {
+		out.Violations = append(out.Violations, "promise 7: not every node has a whole copy: "+c.Problem)
+	}
+	if c.Unchecked != "" {
+		out.Violations = append(out.Violations, report.NotChecked+"promise 7: not every copy was compared: "+c.Unchecked)
 	}
 }
 

@@ -12,10 +12,10 @@ package check
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,7 +66,7 @@ type Fault struct {
 }
 
 // Run reads every event back, checks the history, and fills in the report's violations and its
-// figures about clients. An error means that the check could not be made.
+// figures about clients. An error means that the check could not be finished. The report then has the violations found so far.
 func Run(ctx context.Context, in Input, r *report.Report) error {
 	var h *history
 	var back *readBack
@@ -80,6 +80,12 @@ func Run(ctx context.Context, in Input, r *report.Report) error {
 		return err
 	})
 	if err := group.Wait(); err != nil {
+		if unread, ok := errors.AsType[*unreadError](err); ok {
+			r.Violations = append(r.Violations, unread.violations...)
+		}
+		if h != nil {
+			r.Violations = append(r.Violations, h.violations.list()...)
+		}
 		return err
 	}
 	r.EventsTrimmed = back.Trimmed
@@ -136,38 +142,6 @@ func inParallel(n int, f func(worker, i int) error) error {
 		})
 	}
 	return group.Wait()
-}
-
-// violations keeps a few examples of each kind, since one bug can break millions of events.
-type violations struct {
-	mu       sync.Mutex
-	examples []string
-	counts   map[string]int // by format
-}
-
-const examplesOfAKind = 3
-
-func (v *violations) add(format string, args ...any) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.counts == nil {
-		v.counts = map[string]int{}
-	}
-	if v.counts[format]++; v.counts[format] <= examplesOfAKind {
-		v.examples = append(v.examples, fmt.Sprintf(format, args...))
-	}
-}
-
-func (v *violations) list() []string {
-	var more int
-	for _, n := range v.counts {
-		more += max(n-examplesOfAKind, 0)
-	}
-	list := slices.Sorted(slices.Values(v.examples))
-	if more > 0 {
-		list = append(list, fmt.Sprintf("and %d more of those kinds", more))
-	}
-	return list
 }
 
 // name prints a shard of the pool, and costs nothing unless it is printed.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
+	"github.com/driftproof/driftproof/internal/testing/lab/report"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
 )
 
@@ -204,7 +205,7 @@ func (h *history) note(at record.Time, n record.Note) {
 			h.lagsIn(at.Sub(h.timed).Truncate(time.Second)).AddAll(n.Durations)
 		}
 	default:
-		h.violations.add("%s", n.Violation)
+		h.violations.addOfKind(report.Kind(n.Violation), "%s", n.Violation)
 	}
 }
 

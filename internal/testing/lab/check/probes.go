@@ -80,7 +80,7 @@ func (h *history) checkProbes(final []record.Probe) (operations int64) {
 		case porcupine.Illegal:
 			h.violations.add("promises 1 to 3: the %d grants, appends and reads of %s are not linearizable", len(histories[i]), shards[i])
 		case porcupine.Unknown:
-			h.violations.add("no linearization of the %d operations of %s was found in %v", len(histories[i]), shards[i], porcupinePatience)
+			h.violations.notChecked("promises 1 to 3: no linearization of the %d operations of %s was found in %v", len(histories[i]), shards[i], porcupinePatience)
 		}
 		return nil
 	})

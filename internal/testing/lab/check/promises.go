@@ -106,8 +106,28 @@ func (h *history) checkFinished(t *tally) {
 		if p.Machine != record.Readers {
 			h.violations.add("promise 6: at %s, machine %d still had no answer for %d appends", h.clock(at), p.Machine, p.Busy)
 		} else if unread != 0 {
-			h.violations.add("promise 2: at %s, %d readers that follow a stream had still not got its last event, or the erasure had not ended", h.clock(at), unread)
+			h.noteUnread(at, unread)
 			unread = 0
 		}
+	}
+}
+
+// stillReading is how recently a feed or group must have got events to count as slow, and not as stuck.
+const stillReading = 3 * time.Second
+
+// noteUnread fails a run whose readers had not finished when they were ended. Readers that had stopped getting events were
+// denied some. Of those that were working through a backlog, the lab cannot tell what they would have got.
+func (h *history) noteUnread(at record.Time, streams int64) {
+	var recent record.Histogram
+	for second, lags := range h.lags {
+		if h.timed.Add(second+stillReading) >= at {
+			recent.Merge(lags)
+		}
+	}
+	if recent.Count() > 0 {
+		h.violations.notChecked("promise 2: at %s, %d streams had not been read to their end, while a feed or group was still reading, up to %v behind",
+			h.clock(at), streams, recent.Max.Round(time.Second))
+	} else {
+		h.violations.add("promise 2: at %s, %d readers that follow a stream had still not got its last event, or the erasure had not ended", h.clock(at), streams)
 	}
 }

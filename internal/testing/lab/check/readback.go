@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -36,6 +38,8 @@ const (
 	// Each takes four round trips at a far server.
 	sampledAtOnce = 16
 )
+
+var errSilent = fmt.Errorf("no answer for %v", serverPatience)
 
 // readBack is what the servers hold. Making it takes no records.
 type readBack struct {
@@ -125,7 +129,7 @@ func loadReadBack(path string) (*readBack, error) {
 	return back, nil
 }
 
-// readServers reads everything from each server. One that cannot be read is a violation: it is
+// readServers reads everything from each server. One that cannot be read fails the run: it is
 // running, and the faults are over.
 func readServers(ctx context.Context, in Input) (*readBack, error) {
 	// Late appends excuse only servers and cursors that differ. A wrong event counts, even if the next attempt gets it right.
@@ -172,7 +176,7 @@ func readOnce(ctx context.Context, in Input, wrong *violations) (*readBack, erro
 				s = newServer(in, addr, src, wrong)
 			}
 			if err := s.read(ctx, &v); err != nil {
-				v.add("promises 1 and 7: %s could not be read back: %v", s.server, err)
+				s.noteFailure(err, &v)
 				return
 			}
 			mu.Lock()
@@ -187,12 +191,22 @@ func readOnce(ctx context.Context, in Input, wrong *violations) (*readBack, erro
 		return nil, context.Cause(ctx)
 	}
 	if len(summaries) == 0 {
-		return nil, errors.New(v.list()[0])
+		return nil, &unreadError{append(wrong.list(), v.list()...)}
 	}
 	back := agree(summaries, &v)
 	back.Slice = in.Slice
 	back.Doors, back.Probes, back.Grants, back.moved = in.Servers, probes, grants, moved
 	return back, nil
+}
+
+// noteFailure tells a server that gave no events from one that says it will never give them.
+func (s *server) noteFailure(err error, v *violations) {
+	_, trimmed := errors.AsType[*driftproof.TrimmedError](err)
+	if errors.Is(err, errSilent) || errors.Is(err, driftproof.ErrUnavailable) || trimmed && s.cameLate.Load() {
+		v.notChecked("promises 1 and 7: %s could not be read back: %v", s.server, err)
+	} else {
+		v.add("promises 1 and 7: %s could not be read back: %v", s.server, err)
+	}
 }
 
 // agree checks that the servers hold the same, and returns that.
@@ -211,10 +225,13 @@ type server struct {
 	addr     string
 	watchdog *time.Timer // is put off by each answer
 	mayLack  []uint64    // by shard: the events below this number may have been trimmed. Nil: none
+	cameLate atomic.Bool // the age rule may rightly have deleted events before a share reached them
 
 	// Each share holds reading, shared, while it takes in a page. Whoever looks at all streams holds it alone.
 	reading   sync.RWMutex
 	positions [][]byte // by share
+	// reached has, for each share, about when its next event was stored.
+	reached []time.Time
 
 	sum    summary
 	probes []record.Probe
@@ -232,7 +249,10 @@ func newServer(in Input, addr string, src *source.Source, v *violations) *server
 	if in.Slice.Of > 0 {
 		shares = sliceShares
 	}
-	return &server{in: in, copyOf: newCopy("the server at "+addr, src, v, shares), addr: addr, positions: make([][]byte, shares)}
+	return &server{
+		in: in, copyOf: newCopy("the server at "+addr, src, v, shares), addr: addr,
+		positions: make([][]byte, shares), reached: slices.Repeat([]time.Time{time.Now()}, shares),
+	}
 }
 
 func (s *server) progress() { s.watchdog.Reset(serverPatience) }
@@ -250,8 +270,13 @@ func (s *server) dial(ctx context.Context) (*driftproof.Client, error) {
 func (s *server) read(ctx context.Context, v *violations) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.watchdog = time.AfterFunc(serverPatience, func() { cancel(fmt.Errorf("no answer for %v", serverPatience)) })
+	s.watchdog = time.AfterFunc(serverPatience, func() { cancel(errSilent) })
 	defer s.watchdog.Stop()
+	defer func() {
+		if errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(ctx)) {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+	}()
 	c, err := s.dial(ctx)
 	if err != nil {
 		return err
@@ -310,9 +335,13 @@ func (s *server) feed(ctx context.Context, i int, after func(*driftproof.FeedPag
 	defer c.Close()
 	share, shares := s.in.Slice.share(i, len(s.shares))
 	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Position: s.positions[i]}) {
+		if _, trimmed := errors.AsType[*driftproof.TrimmedError](err); trimmed {
+			s.noteTrimmed(time.Since(s.reached[i]), err)
+		}
 		if err != nil {
 			return err
 		}
+		s.reached[i] = time.Now().Add(-page.Lag)
 		s.reading.RLock()
 		for j := range page.Events {
 			s.shares[i].add(&page.Events[j])
@@ -322,6 +351,17 @@ func (s *server) feed(ctx context.Context, i int, after func(*driftproof.FeedPag
 		after(&page)
 	}
 	return nil
+}
+
+// noteTrimmed judges a feed that has met deleted events, by their age. The rule counts in service time, which may run a tenth fast.
+func (s *server) noteTrimmed(age time.Duration, err error) {
+	limit := s.in.Scenario.History.Retention.Duration
+	if age = age.Round(time.Millisecond); s.in.Scenario.Expires() && age+age/10 >= limit {
+		s.cameLate.Store(true)
+		s.violations.notChecked("promise 1: the lab reached some events of %s only at an age of %v, and their limit was %v: %v", s.server, age, limit, err)
+	} else {
+		s.violations.add("promise 1: %s lacks events that nobody trimmed, and that no age limit covers: %v", s.server, err)
+	}
 }
 
 // sample reads stretches of some streams, and looks up their cursors.

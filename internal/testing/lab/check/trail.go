@@ -94,8 +94,7 @@ func (s *server) trail(ctx context.Context, share int, keep time.Duration, after
 	for clock.Sleep(ctx, clock.System{}, keep/trimRounds) == nil {
 		err := s.feed(ctx, share, after)
 		if _, lost := errors.AsType[*driftproof.TrimmedError](err); lost {
-			s.violations.add("promise 1: %s lacks events that nobody trimmed, or the lab reached them after their age limit: %v", s.server, err)
-			return
+			return // feed has noted it
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (r *Report) Expect(field string, low, high *float64) {
 	}
 }
 
-// ExitCode is 1 after a violation, 3 if only a bound was missed, and otherwise 0.
+// ExitCode is 1 after a violation, even one that is only NotChecked, 3 if only a bound was missed, and otherwise 0.
 func (r *Report) ExitCode() int {
 	switch {
 	case len(r.Violations) > 0:
@@ -36,6 +36,9 @@ func (r *Report) ExitCode() int {
 
 // Verdict says the same in words.
 func (r *Report) Verdict() string {
+	if r.ExitCode() == 1 && !r.brokeAPromise() {
+		return "failed, since not every promise could be checked"
+	}
 	return map[int]string{0: "passed", 1: "broke a promise", 3: "kept every promise, but missed a bound"}[r.ExitCode()]
 }
 

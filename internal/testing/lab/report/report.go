@@ -68,8 +68,8 @@ type Report struct {
 
 	Timeline   []Second `json:"timeline"`
 	Faults     []Fault  `json:"faults"`
-	Violations []string `json:"violations"`
-	Missed     []string `json:"missed"` // bounds of [expect]
+	Violations []string `json:"violations"` // broken promises, and those that are NotChecked
+	Missed     []string `json:"missed"`     // bounds of [expect]
 }
 
 // Waits are percentiles, in milliseconds.

@@ -31,9 +31,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, m := range r.Missed {
 		fmt.Fprintf(out, "MISSED\t%s\n", m)
 	}
-	for _, v := range r.Violations {
-		fmt.Fprintf(out, "VIOLATION\t%s\n", v)
-	}
+	r.writeViolations(out)
 	fmt.Fprintf(out, "%s %s\n", r.Name, r.Verdict())
 	return out.Flush()
 }
