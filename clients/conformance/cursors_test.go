@@ -98,7 +98,7 @@ func anInboxReaderStopsJustBeforeARefusedItem(w *world) {
 
 func aCursorPastTheEndOfAnInboxIsRefusedUntilASeek(w *world) {
 	w.inbox("arrivals", "a")
-	w.seek("2")
+	w.must(w.client.Admin().Forced().Seek(w.ctx, firstBlock, driftproof.SeekOptions{Cursor: []byte("2")}))
 	d := w.driver(longLease)
 	d.readInbox("arrivals")
 	d.awaitStop(1, "past the end")

@@ -20,7 +20,7 @@ Moving to the higher of the two numbers would have done what the operator meant.
 
 ## Cost
 
-To go back to the oldest kept event with `0+` now takes `--force`.
+To go back on purpose with such a cursor takes `--force`. The first fix demanded that of `0+` too, which no error advises, and which is how one rebuilds a state from the oldest kept event.
 
 ## Test
 

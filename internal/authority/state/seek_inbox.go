@@ -13,7 +13,7 @@ import (
 func (m *Machine) judgeInboxSeek(key uint64, id wire.ShardID, cursor []byte) error {
 	p, block := m.blockAt(id)
 	to, ok := inbox.ParseCursor(cursor)
-	if p == nil || !ok || to.Suffix == inbox.PastEnd {
+	if p == nil || !ok || to.Suffix == inbox.PastEnd || to.Handled == 0 { // no error advises "0+", which is the oldest kept event
 		return nil
 	}
 	if at, _ := inbox.ParseCursor(m.Cursor(id)); to.Suffix == inbox.SkipsTrimmed && at.Names() && at.Handled > to.Handled {

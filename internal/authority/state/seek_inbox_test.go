@@ -24,6 +24,7 @@ func TestASeekInAnInboxIsJudgedWhenItIsApplied(t *testing.T) {
 		{"past the end again, after a seek", "20", "31", 1, true},
 		{"as an error advises", "20" + in, "20+", 1, false},
 		{"as an error advised before the block went on", "20" + in, "19+", 1, true},
+		{"to the oldest kept event", "20" + in, "0+", 1, false},
 		{"a new pool, past the end of every inbox that fits", "", "51", 1, true},
 		{"a new pool, within one of them", "", "50", 1, false},
 		{"a new pool that fits no inbox", "", "51", 2, false},
