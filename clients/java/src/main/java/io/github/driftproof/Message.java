@@ -1,6 +1,5 @@
 package io.github.driftproof;
 
-
 import io.github.driftproof.internal.core.Checks;
 import java.util.Arrays;
 import java.util.Objects;
