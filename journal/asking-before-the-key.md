@@ -74,8 +74,8 @@ It now asks another door for a bulletin once that connection is made, which show
 After such a notice from one address, Go sends its key to no other until a door other than the one that it has dialled has given a bulletin. That has no time limit, since the client knows that there is more to hear.
 
 What is left has a sound run with the same inputs. A client that reaches only a revoked node, and gets no notice, sees what it would if that node were sound and the others down or cut off. A cluster must then keep its leases.
-A revocation within the last second, or the last 30 s in the other three, is a delay that we chose for its cost. Go counts its second from when it finds that it has no door, so a process that was paused while its door died and a node was revoked does not ask at its first dial.
+A revocation within the last second, or the last 30 s in the other three, is a delay that we chose for its cost. Go counts its second from when it finds that it has no door. So it also asks after a gap of 30 s between its inputs, since it may have been paused while its door died.
 
 ## Tests
 
-`ANewClientGoesBySignedBulletins`, `AClientThatWasAwayAsksWhatIsRevoked`, `NoKeyIsSentBeforeTheRevocationsAreKnown` and `ARevokedNodeGetsNoKey` in `clients/conformance`. `TestTheKeyWaitsForEnoughAnswers` and `TestANewClientMakesOneHandshake` in `dial`.
+`ANewClientGoesBySignedBulletins`, `AClientThatWasAwayAsksWhatIsRevoked`, `AClientThatWasPausedAsksWhatIsRevoked`, `NoKeyIsSentBeforeTheRevocationsAreKnown` and `ARevokedNodeGetsNoKey` in `clients/conformance`. `TestTheKeyWaitsForEnoughAnswers` and `TestANewClientMakesOneHandshake` in `dial`.

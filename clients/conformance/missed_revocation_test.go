@@ -6,11 +6,16 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 // A client's two addresses fail for longer than it may go without news. Then a revoked node has one, and the other gives only bulletins.
-func aClientThatWasAwayAsksWhatIsRevoked(w *world) {
+func aClientThatWasAwayAsksWhatIsRevoked(w *world) { missARevocation(w, false) }
+
+func aClientThatWasPausedAsksWhatIsRevoked(w *world) { missARevocation(w, true) }
+
+func missARevocation(w *world, paused bool) {
 	sound, away := w.cluster.Servers()[0], make(chan struct{})
 	var partly, back atomic.Bool
 	var refused, visits, requests atomic.Int64
@@ -47,6 +52,10 @@ func aClientThatWasAwayAsksWhatIsRevoked(w *world) {
 	})
 	d := w.driver(longLease, "DRIFTPROOF_ADDR="+stolen+","+other, "DRIVER_NO_UDP=1")
 	d.acquire("dock")
+	if paused {
+		w.must(d.Signal(syscall.SIGSTOP))
+		time.Sleep(time.Second)
+	}
 	close(away)
 	w.must(w.client.Admin().RevokeCertificate(w.ctx, cert.Leaf))
 	w.awaitRevocations(1)
@@ -54,6 +63,7 @@ func aClientThatWasAwayAsksWhatIsRevoked(w *world) {
 	time.Sleep(31 * time.Second)
 
 	partly.Store(true)
+	w.must(d.Signal(syscall.SIGCONT))
 	w.await("the client has tried both addresses", func() bool { return requests.Load() > 0 || refused.Load() >= 2 && visits.Load() >= 2 })
 	w.equal("the requests that went to the revoked node", requests.Load(), 0)
 	back.Store(true)

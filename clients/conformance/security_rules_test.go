@@ -11,6 +11,7 @@ func init() {
 	add("NoKeyIsSentBeforeTheRevocationsAreKnown", true, noKeyIsSentBeforeTheRevocationsAreKnown)
 	add("AClientThatWasAwayAsksWhatIsRevoked", true, aClientThatWasAwayAsksWhatIsRevoked)
 	add("JoinedCAFilesMayEachHaveAByteOrderMark", true, joinedCAFilesMayEachHaveAByteOrderMark)
+	add("AClientThatWasPausedAsksWhatIsRevoked", true, aClientThatWasPausedAsksWhatIsRevoked)
 	add("ABalancerWithManyDoorsServesAfterARevocation", true, aBalancerWithManyDoorsServesAfterARevocation)
 	add("EveryAddressOfANameIsAskedWhatIsRevoked", true, everyAddressOfANameIsAskedWhatIsRevoked)
 	add("AClientBeyondLoopbackSaysWhichClusterItMeans", false, aClientBeyondLoopbackSaysWhichClusterItMeans)

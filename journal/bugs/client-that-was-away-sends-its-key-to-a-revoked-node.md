@@ -20,9 +20,9 @@ A client that may have missed a revocation asks another door for its bulletin, b
 ## Cost
 
 Such a connection costs another door one bulletin, about 320 µs by the simulation's costs, and the client two round trips. If the doors that it asks are silent, it waits 0.6 s in Go and 1.5 s in the others.
-Go's workers pay that after a second with no door, as a dead gateway's crowd does when it reconnects at leisure. The simulation of storms does not model it, and no crowd was timed. Appends, renewals and a move to a standby are as before.
+Go's workers pay that after a second with no door, as a dead gateway's crowd does when it reconnects at leisure. The simulation of storms does not model it, and no crowd was timed. A move to a standby is as before. Go reads the clock once more for each input, to notice a pause, which takes 38 ns.
 
 ## Test
 
 `AClientThatWasAwayAsksWhatIsRevoked` in `clients/conformance` failed for all four clients without the fix. So did `TestAWorkerThatHasHadNoNoticeAsksWhatIsRevoked` and the second case of
-`TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey`, in `internal/testing/client`.
+`TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey`, in `internal/testing/client`. `AClientThatWasPausedAsksWhatIsRevoked` then failed for Go, whose first fix counted only from its waking.

@@ -13,11 +13,21 @@ import (
 const (
 	// A client that has had no door for unheardFor may have missed a revocation. A bulletin serves it for as long.
 	unheardFor = time.Second
+	// A client that has not run for pausedFor may have had no door for all that time.
+	pausedFor = 30 * time.Second
 	// It asks one more door after each askAgainGap, and goes on with no answer after askAgainLimit, since its leases are running.
 	askAgainGap, askAgainLimit = 150 * time.Millisecond, 4 * askAgainGap
 )
 
 var errUnvouched = errors.New("the key was not sent, since no other door has said which certificates are revoked")
+
+// Runs follows every input to a running client, so that a gap shows a pause.
+func (f *Finder) Runs() {
+	now := f.config.Clock.Now()
+	if last := clock.Instant(f.ranAt.Swap(int64(now))); last != 0 && now.Sub(last) >= pausedFor {
+		f.locked(func(clock.Instant) { f.wokeAt = now })
+	}
+}
 
 // askAgain gets a running client another door's bulletin before its key goes to addr, if it may have missed a revocation. It fails
 // only if another door is known to have more to tell. See journal/asking-before-the-key.md.
@@ -68,7 +78,7 @@ func (f *Finder) doorsToAskAgain(addr string) (others []string, must bool) {
 		if f.bulletinFrom != "" && f.bulletinFrom != addr && now.Sub(f.bulletinAt) < unheardFor {
 			return
 		}
-		unheard = f.plan.goal == anyDoor && now.Sub(f.plan.arose) >= unheardFor
+		unheard = f.plan.goal == anyDoor && (now.Sub(f.plan.arose) >= unheardFor || f.wokeAt != 0 && now.Sub(f.wokeAt) < pausedFor)
 		for from, at := range f.cutNotices {
 			must = must || from != addr && now.Sub(at) < suspectedFor
 		}

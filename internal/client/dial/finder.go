@@ -49,6 +49,7 @@ type Finder struct {
 	config        Config
 	version       atomic.Uint32          // the highest that a door has told
 	recoveryFloor atomic.Pointer[uint64] // the same, or nil
+	ranAt         atomic.Int64           // a clock.Instant, or 0
 
 	mu       sync.Mutex
 	cluster  string
@@ -69,6 +70,7 @@ type Finder struct {
 	// These are of the latest bulletin that the running client has asked for.
 	bulletinAt   clock.Instant
 	bulletinFrom string
+	wokeAt       clock.Instant // from the latest pause, or 0
 
 	obstacles failures
 	warnedAt  map[string]clock.Instant // when each address's obstacle was logged

@@ -80,6 +80,7 @@ func (o *Doors) Mind() {
 	if o.core.Err() != nil {
 		return
 	}
+	o.finder.Runs()
 	if o.standby != nil && o.judge.HasLeftConnection() {
 		o.drop(o.active, failures[o.judge.Door()])
 	}
