@@ -46,7 +46,7 @@ func trials(t *testing.T) (names []string) {
 func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
 	named := found(t, "../docs/reference/guarantees.md", `knownbugs/testdata/([\w-]+)`)
 	named = append(named, found(t, "../docs/reference/guarantees.md", `(TestKnownBug\w+)`)...)
-	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0] + found(t, "../docs/known-issues.md", `(?s)(.*)`)[0]
+	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0]
 	for _, match := range regexp.MustCompile(`(?m)^\|(.*)\|$`).FindAllStringSubmatch(issues, -1) {
 		row := match[1]
 		cell := strings.TrimSpace(row[strings.LastIndex(row, "|")+1:])

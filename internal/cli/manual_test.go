@@ -29,7 +29,7 @@ func hasFlag(command *kong.Node, name string) bool {
 func TestTheManualNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	root, checked := newParser(new(commands)).Model.Node, 0
 	pages, _ := filepath.Glob("../../docs/*/*.md")
-	for _, page := range append(pages, "../../docs/known-issues.md", "../../README.md", "../../CHANGELOG.md") {
+	for _, page := range append(pages, "../../README.md", "../../CHANGELOG.md") {
 		text, err := os.ReadFile(page)
 		if err != nil {
 			t.Fatal(err)
