@@ -312,7 +312,7 @@ func (t *retention) ageOf(rule *pb.RetentionRule) time.Duration {
 func (s *sweep) limits(set wire.SetID, limit func(*state.Machine, wire.ShardID) storage.Limit) storage.Retention {
 	rules := s.Retention
 	rules.Limit = func(id wire.ShardID) storage.Limit {
-		if s.only != nil && !s.only[id] {
+		if s.only != nil && (int(id) >= len(s.only) || !s.only[id]) { // a remote node asks for whole blocks of ids
 			return storage.Limit{}
 		}
 		m, _ := s.server.RLock()

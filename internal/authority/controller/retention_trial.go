@@ -27,7 +27,9 @@ func (c *Controller) Try(ctx context.Context, t query.Trial) ([]wire.Seq, error)
 	s.Retention = storage.Retention{Streams: len(trims), Now: t.Now, First: c.server.FirstKept, Trim: func(id wire.ShardID, before wire.Seq) error {
 		s.batching.Lock()
 		defer s.batching.Unlock()
-		trims[id] = max(trims[id], before)
+		if int(id) < len(trims) { // the id comes from another node
+			trims[id] = max(trims[id], before)
+		}
 		return nil
 	}}
 	if _, err := c.server.ViewAs(c.server.Raft(), func(m *state.Machine) error {

@@ -181,6 +181,12 @@ func (s *shop) giveState() {
 	s.wait(time.Millisecond)
 }
 
+// addSet returns once half of the streams take their new events there.
+func (s *shop) addSet() {
+	operator{w: s.world, p: s.p, c: s.c, dice: s.dice}.addSet(3)
+	s.sleep(5 * time.Second)
+}
+
 func (s *shop) upgrade() {
 	s.locked(func() {
 		for _, n := range s.cluster.nodes {

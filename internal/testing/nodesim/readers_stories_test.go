@@ -174,6 +174,25 @@ func TestTheServiceRefusesWhatWouldPassAReader(t *testing.T) {
 	})
 }
 
+// A remote node asks for the limits of streams in whole blocks of ids, and so of some that do not exist.
+func TestARulesGuardAsksTheNodesOfASecondSet(t *testing.T) {
+	tellOfShop(t, func(ctx context.Context, s *shop) {
+		s.addSet()
+		for i := range 12 {
+			l, err := s.c.Acquire(ctx, fmt.Sprint("out/more/", i))
+			s.must(err, "acquiring")
+			_, err = l.Append(nil, []byte("a"), []byte("b"))
+			s.must(errors.Join(err, l.Release(ctx)), "appending")
+		}
+		s.sleep(2 * time.Second)
+		put := func(bytes uint64) error {
+			return s.admin.PutRetention(ctx, driftproof.Retention{Name: "out/more/", IsPrefix: true, MaxAge: time.Hour, MaxBytes: bytes, WaitFor: []string{"own", "sink"}})
+		}
+		s.refuses("a size limit", put(1), `the group "sink"`)
+		s.must(put(1<<30), "a size limit that the backlog fits")
+	})
+}
+
 func TestAGroupThatIsMovedBackInAQuietClusterIsThatFarBehind(t *testing.T) {
 	tellOfShop(t, func(ctx context.Context, s *shop) {
 		since := s.p.Wall().Add(-time.Second)
