@@ -38,4 +38,5 @@ A read looks at its stream's first event after the archived runs, and then at 16
 
 - [A recovery](bugs/recovery-takes-no-appends-while-the-archive-is-down.md), since a rewritten object may be the only record of a trim that the log has lost. That is not local work, and going on without it could use numbers whose events are gone.
 - With a silent store, `set replace` ends only once the new node's first read of an object has timed out. The node counts toward the majority before that.
+- `RecordLost` takes no name while a node has a bundle of any sealed window. By reading, that holds up a replacement beside a lost object for as long as appends go on.
 - The searches for a repeated part of a snapshot and for a stream's end at a fork bisect the whole stream. They were only read, and not changed.
