@@ -14,7 +14,7 @@ import (
 //
 // Before that only the first does, by the checksums of the witness's lines. Slots can also be lost with no trace, if the file
 // is zeroed or cut. So once one has been synced, the first byte of the copy's unused third line says that slots follow.
-// Earlier releases ignore that byte, and clear it with each copy.
+// Earlier releases ignore that byte. Each copy clears it, but for the short one of a halt, which no slot follows.
 const (
 	sectorSize, sectorRoom = 512, 508
 	slotRoom               = redoSlot / sectorSize * sectorRoom
@@ -101,7 +101,7 @@ func latestRedo(file []byte, copied *witnessRecord) (latest *redo, _ error) {
 	}
 	switch {
 	case damaged,
-		latest == nil && len(file) > slotsFollowAt && file[slotsFollowAt] != 0,
+		latest == nil && copied.Run != 0 && len(file) > slotsFollowAt && file[slotsFollowAt] != 0,
 		latest != nil && blank && latest.before.last != copied.last: // it is not the first since the copy, so both have been synced
 		return latest, wire.ErrGarbled
 	}

@@ -114,3 +114,21 @@ func FuzzSlots(f *testing.F) {
 		}
 	})
 }
+
+// The halt comes after several slots, and its copy ends before the byte that says so.
+func TestAHaltLeavesNoDamagedRecord(t *testing.T) {
+	w := recordingWorld(t, 1)
+	s := w.leader()
+	for range 4 {
+		w.commitOne()
+	}
+	if s.ackedBytes()[slotsFollowAt] == 0 {
+		t.Fatal("no slots follow")
+	}
+	w.must(s.disk.Write(&Write{forgets: true}))
+	s.kill()
+	s.start()
+	if s.core.lost() {
+		t.Errorf("the right disk counts as an old one: %s", s.core.trust.doubt)
+	}
+}
