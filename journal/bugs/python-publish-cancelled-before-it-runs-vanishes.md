@@ -22,7 +22,7 @@ the refusal. A lease used to go on, and its close reported nothing.
 
 ## Cost
 
-`inspect.iscoroutinefunction` is false of `publish`, `release` and `close`.
+`publish`, `release` and `close` are no longer `async def`, which [lost events in frameworks](python-publish-and-close-never-run-in-a-framework.md) until they were made to pass for that.
 
 ## Test
 

@@ -3,6 +3,7 @@
 import ast
 import asyncio
 import contextlib
+import inspect
 import io
 import math
 import os
@@ -316,6 +317,22 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(await producer.flush(), 3)
             asyncio.create_task(producer.publish(b"c")).cancel()
         self.assertEqual(await self.data("unheard-inbox/0"), [b"a", b"b", b"c"])
+
+    async def test_a_framework_can_tell_which_calls_to_await(self) -> None:
+        for name in driftproof.__all__:
+            for method, call in inspect.getmembers(getattr(driftproof, name), inspect.isfunction):
+                if method[0] != "_" and str(call.__annotations__.get("return")).startswith("collections.abc.Coroutine"):
+                    self.assertTrue(inspect.iscoroutinefunction(call), f"{name}.{method}")
+        client = await driftproof.Client().connect()
+        producer, lease = await client.producer("arrivals"), await client.acquire("called back")
+        callbacks: list[tuple[Any, list[bytes]]]
+        callbacks = [(producer.publish, [b"a"]), (lease.append, [b"a"]), (lease.release, []), (client.close, [])]
+        for callback, events in callbacks:
+            self.assertTrue(inspect.iscoroutinefunction(callback), callback)
+            self.assertTrue(inspect.iscoroutine(result := callback(*events)), callback)
+            self.assertEqual(inspect.getcoroutinestate(result), inspect.CORO_CREATED)
+            await asyncio.create_task(result)
+        self.assertEqual((producer.stored, await self.data("called back")), (2, [b"a"]))
 
     async def test_a_refusal_that_nobody_heard_stops_a_producer(self) -> None:
         producer = await self.client.producer("arrivals")

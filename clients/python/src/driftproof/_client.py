@@ -21,7 +21,7 @@ from ._reads import FeedPage, MarkedEvent, ShardInfo
 from ._session import SessionSettings, Takes, giving_up_if_stalled
 from ._settings import Access, boot_clock, check_name
 from ._subjects import check_subject
-from ._tasks import Unwithdrawn, start_task
+from ._tasks import Unwithdrawn, coroutine_function, start_task
 from ._waits import Wait
 from ._work import Handler, Worker
 from .v1 import driftproof_pb2 as pb
@@ -102,6 +102,7 @@ class Client:
         self._connected = True
         return self
 
+    @coroutine_function
     def close(self) -> Coroutine[Any, Any, None]:
         """Stop any work, flush and release every lease, flush every producer, and disconnect. `async with` does this.
 

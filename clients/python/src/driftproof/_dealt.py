@@ -13,6 +13,7 @@ from ._inbox import InboxReader, Items
 from ._lease import Lease
 from ._reads import Event, FeedPage
 from ._subjects import Data
+from ._tasks import coroutine_function
 from .v1 import driftproof_pb2 as pb
 
 
@@ -89,6 +90,7 @@ class Block(_Dealt):
             raise lease._invalid("every batch of a block must carry a cursor")
         return (batch := tuple(events)), shards, cursor, lease._check(batch, cursor)
 
+    @coroutine_function
     def append(self, *items: tuple[int, Data], cursor: bytes) -> Coroutine[Any, Any, None]:
         """Send a batch, and return once it is durable. Cancelling it does not withdraw the batch: `flush` tells."""
         return self._lease._append(lambda: self._batch(items, cursor), lambda _: None)

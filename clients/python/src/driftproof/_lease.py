@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
 from ._subjects import MAX_EVENT_BYTES, Data, check_events
-from ._tasks import Signal, Unbegun, Unwithdrawn, start_task
+from ._tasks import Signal, Unbegun, Unwithdrawn, coroutine_function, start_task
 from ._unreported import Report
 from ._waits import teller
 from .v1 import driftproof_pb2 as pb
@@ -281,6 +281,7 @@ class Lease:
     def _invalid(self, message: str) -> AppendError:
         return NotStoredError(self.shard, self.token, 0, InvalidError(message))
 
+    @coroutine_function
     def append(self, *events: Data, cursor: bytes = b"") -> Coroutine[Any, Any, int]:
         """Send the events, and return the first one's number once they are durable.
 
@@ -348,6 +349,7 @@ class Lease:
     def _told(self) -> None:
         self._session._settings.unreported.told(self._report)
 
+    @coroutine_function
     def release(self) -> Coroutine[Any, Any, None]:
         """Stop holding, flush, and wait until the service has the shard back. Cancelling it does not stop that.
 

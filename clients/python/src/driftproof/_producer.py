@@ -14,7 +14,7 @@ from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, 
 from ._settings import check_name
 from ._slices import loops_slice
 from ._subjects import Data, check_events, put_events
-from ._tasks import Signal, Tasks, Unbegun, log, now, wait_up_to
+from ._tasks import Signal, Tasks, Unbegun, coroutine_function, log, now, wait_up_to
 from ._unreported import Report, Unreported, uncompared
 from ._waits import Wait, teller
 from .v1 import driftproof_pb2 as pb
@@ -83,6 +83,7 @@ class Producer:
             self._line.remove(waiter)
             self._advance_line()
 
+    @coroutine_function
     def publish(self, *events: Data) -> Coroutine[Any, Any, int]:
         """Send the events, and return the first number once they are durable. Concurrent calls travel together.
 

@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import inspect
 import logging
+import sys
+import types
 from collections.abc import Awaitable, Callable, Coroutine, Generator
 from typing import Any, TypeVar
 
@@ -11,6 +14,7 @@ from ._errors import DriftproofError
 log = logging.getLogger("driftproof")
 
 T = TypeVar("T")
+F = TypeVar("F", bound=Callable[..., Coroutine[Any, Any, Any]])
 
 
 def now() -> float:
@@ -46,12 +50,31 @@ class Tasks:
             await asyncio.wait(self._running)
 
 
+def coroutine_function(function: F) -> F:
+    """Have a function that returns a coroutine pass for an `async def`, or frameworks would call it and never await."""
+    if sys.version_info >= (3, 12):
+        inspect.markcoroutinefunction(function)
+    elif sys.implementation.name == "cpython":  # 3.11 tells by this flag alone, which does not change how the code runs
+        function.__code__ = function.__code__.replace(co_flags=function.__code__.co_flags | inspect.CO_COROUTINE)
+    return function
+
+
 class Unwithdrawn(Coroutine[Any, Any, T]):
-    """A coroutine that calls `instead` if its task is cancelled before its first step, as by `wait_for(..., 0)`."""
+    """A coroutine that calls `instead` if its task is cancelled before its first step, as by `wait_for(..., 0)`.
+
+    A native one cannot notice that. This is a proxy of one, since some callers await only what `inspect` knows as such.
+    """
 
     def __init__(self, work: Coroutine[Any, Any, T], instead: Callable[[], None]) -> None:
         self._work = work
         self._instead: Callable[[], None] | None = instead
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return types.CoroutineType
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._work, name)
 
     def __await__(self) -> Generator[Any, None, T]:
         self._instead = None
