@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -44,11 +45,46 @@ func touch(dir, name string) error {
 	return errors.Join(file.Close(), disk.Dir(dir).SyncDir("."))
 }
 
+// Renew makes a folder's two marks newer than its backups, so that a clean-up by age spares them. It does what it can.
+func Renew(dir, id string) {
+	_ = Mark(dir)
+	for _, name := range []string{FolderMark, id} {
+		if file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_TRUNC, 0); err == nil { // unlike Chtimes, that needs no ownership
+			_ = file.Close()
+		}
+	}
+}
+
+// MarkedUnasked reports whether a folder has no id, and a backup that is older than its mark. Release 0.7 marked any folder that
+// had a backup, even a stray one, so no operator has confirmed that folder.
+func MarkedUnasked(dir string) bool {
+	mark, err := os.Stat(filepath.Join(dir, FolderMark))
+	entries, _ := os.ReadDir(dir) // what cannot be read shows nothing
+	return err == nil && !slices.ContainsFunc(entries, isID) && slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		info, err := e.Info()
+		return err == nil && e.Type().IsRegular() && info.ModTime().Before(mark.ModTime()) &&
+			(objectName.MatchString(e.Name()) || isBackupFile(filepath.Join(dir, e.Name())))
+	})
+}
+
+func isID(e fs.DirEntry) bool { return strings.HasPrefix(e.Name(), FolderMark+".") }
+
+func isBackupFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var start [len(magic)]byte
+	_, err = io.ReadFull(file, start[:])
+	return err == nil && string(start[:]) == magic
+}
+
 // Identify returns the name of the file with a folder's id, and makes one if there is none.
 func Identify(dir string) (name string, _ error) {
 	entries, _ := os.ReadDir(dir) // one that may only be written to gets a further id
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), FolderMark+".") {
+		if isID(e) {
 			return e.Name(), nil
 		}
 	}

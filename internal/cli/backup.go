@@ -82,6 +82,7 @@ func (c backupCmd) Run(a *app) error {
 	} else if same, err := backup.HasFile(dir, id); !same {
 		return errors.Join(fmt.Errorf("%s has lost its file %s meanwhile, as when a share is unmounted, so take the backup again", dir, id), err)
 	}
+	backup.Renew(dir, id)
 	return nil
 }
 
@@ -112,6 +113,9 @@ func (c backupCmd) claimFolder(dir string) (id string, _ error) {
 	case !has && !c.NewFolder:
 		return "", fmt.Errorf("the folder %q lacks the file %s, as when its share is not mounted. "+
 			"If it is the right one, and has yet to take a backup from here, add --new-folder this once", dir, sign)
+	case !c.NewFolder && backup.MarkedUnasked(dir):
+		return "", fmt.Errorf("the folder %q has backups that are older than its file %s, so they may have gone there while its share was not mounted. "+
+			"If it is the right one, add --new-folder this once", dir, sign)
 	}
 	if c.To != "" { // but not those above it, which may be of a share that is not mounted
 		if err := os.Mkdir(dir, 0o700); err == nil {

@@ -2,10 +2,12 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/local"
@@ -83,4 +85,66 @@ func TestARestoreForProductionNeedsATokenAndAnOldClusterThatIsSilent(t *testing.
 	}
 	old.Servers[0].Kill()
 	succeeds(t, command(nil, "restore", file, dir, "--member", keptMember, "--above", "1"))
+}
+
+// ageFiles makes a folder's files a day older, and returns them.
+func ageFiles(t *testing.T, dir string) map[string]time.Time {
+	files, _ := filepath.Glob(filepath.Join(dir, "*"))
+	times := map[string]time.Time{}
+	for _, file := range files {
+		info, err := os.Stat(file)
+		check(t, err)
+		times[file] = info.ModTime().Add(-24 * time.Hour)
+		check(t, os.Chtimes(file, times[file], times[file]))
+	}
+	return times
+}
+
+func TestACleanUpByAgeSparesAFoldersMarks(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t, local.Config{Servers: 1}), t.TempDir()
+	put(t, c.client(), "orders", 1)
+	succeeds(t, c.command("backup", filepath.Join(dir, "first"), "--new-folder"))
+	limit := ageFiles(t, dir)[filepath.Join(dir, "first")].Add(-12 * time.Hour)
+	for day := range 3 {
+		succeeds(t, c.command("backup", filepath.Join(dir, fmt.Sprint(day))))
+		for file, changed := range ageFiles(t, dir) {
+			if changed.Before(limit) {
+				check(t, os.Remove(file))
+			}
+		}
+	}
+	if left, _ := os.ReadDir(dir); len(left) != 1+marks {
+		t.Errorf("the clean-up has left %v", left)
+	}
+}
+
+func TestAMarkThatRelease07PutBesideAStrayBackupShowsNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	put(t, c.client(), "orders", 1)
+	for _, to := range []func(dir, name string) []string{
+		func(dir, name string) []string { return []string{"backup", filepath.Join(dir, name)} },
+		func(dir, _ string) []string { return []string{"backup", "--to", dir} },
+	} {
+		for _, stray := range []bool{false, true} {
+			dir := t.TempDir()
+			take := func(name string, flags ...string) *exec.Cmd {
+				return command(append(c.env(), "XDG_STATE_HOME="+t.TempDir()), append(to(dir, name), flags...)...)
+			}
+			succeeds(t, take("first", "--new-folder"))
+			files, _ := filepath.Glob(filepath.Join(dir, backup.FolderMark+"*"))
+			for _, file := range files {
+				check(t, os.Remove(file))
+			}
+			ageFiles(t, dir)
+			if check(t, backup.Mark(dir)); stray {
+				fails(t, take("second"), "no backup was taken", "not mounted")
+				succeeds(t, take("second", "--new-folder"))
+			} else {
+				check(t, os.Chtimes(filepath.Join(dir, backup.FolderMark), time.Unix(1e9, 0), time.Unix(1e9, 0)))
+			}
+			succeeds(t, take("third"))
+		}
+	}
 }
