@@ -80,6 +80,9 @@ func (s *set) purgeIndexes(ctx context.Context, index uint64) error {
 	}
 	err := s.sweepRuns(index)
 	if err == nil {
+		err = s.removeReplaced(ctx, index) // more may have been set aside since the disks' step
+	}
+	if err == nil {
 		err = disk.PurgeSpares(s.cfg.FS, func() error { return clock.Sleep(ctx, s.cfg.Clock, sparePause) })
 	}
 	if err == nil {

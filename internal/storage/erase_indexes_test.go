@@ -3,6 +3,7 @@ package storage
 import (
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -80,4 +81,24 @@ func TestAFollowerErasesTheIndexOfAnObjectThatNothingHasReplaced(t *testing.T) {
 		t.Errorf("it still has %v", follower.runs())
 	}
 	must(t, follower.tryArchive(p.record, false))
+}
+
+func TestAnErasureDeletesAnIndexThatWasSetAsideAfterTheDisksStep(t *testing.T) {
+	t.Parallel()
+	p := newPatchable(t, newMem(1), archive.Folder{FS: newMem(9)}, 2, 100)
+	p.reachArchive()
+	follower := p.lagging(newMem(2))
+	index := follower.runs()[0]
+	held, err := disk.ReadFile(follower.fs, path.Join(catalog.Dir, index.File()))
+	must(t, err)
+	index.Digest++ // as that of a lost history
+	must(t, follower.fs.MkdirAll(catalog.AbandonedDir))
+	must(t, disk.WriteFile(follower.fs, path.Join(catalog.AbandonedDir, index.File()), held))
+	p.finish()
+	follower.archived = p.record.runs
+	follower.poll()
+	must(t, follower.tryArchive(p.record, false))
+	if follower.eraseIndexes(); !index.Archived || len(follower.setAside()) > 0 {
+		t.Errorf("of %v, the erasure has left %v", index, follower.setAside())
+	}
 }

@@ -14,7 +14,7 @@ An erasure waits only for abandoned files that may hold events, and deleted an i
 
 ## Fix
 
-It deletes every index there. An index holds no event, and nothing reads one from that folder.
+It deletes every index there. An index holds no event, and nothing reads one from that folder. At first only the disks' step did so. An independent test's reading showed that an index can be set aside later, so the last step now does it too.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`TestAnErasureDeletesAnIndexThatWasSetAside` in `internal/storage`.
+`TestAnErasureDeletesAnIndexThatWasSetAside` and `TestAnErasureDeletesAnIndexThatWasSetAsideAfterTheDisksStep` in `internal/storage`.
