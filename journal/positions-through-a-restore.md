@@ -25,10 +25,12 @@ This is the usual case, since even an idle consumer moves on after the backup.
 The refusal also gives the old position's mark. A read with that mark names each stream's first lost number, by the same judgement of the fork, even after the writers have gone on.
 Listing the streams' ends would not do after a recovery whose fork is a guess.
 
+That number must outlast trims, so the state [notes each stream's end](bugs/steps-after-a-restore-discard-a-trimmed-streams-rows.md). A position of [another restore](bugs/second-restore-refuses-a-position-with-no-way-on.md) is cut in the same way.
+
 ## Checked
 
 `TestAFeedGetsEachEventOnceThroughARestoreWhereverItWas` stops a consumer after every page of two events, with one set and with two, both while it follows the log and while it reads it later. It takes each of them through the restore, and counts every event.
 
 ## What is left
 
-If the old cluster was recovered after the backup, the restored one does not know that epoch, and refuses its positions with no way back. A trim with an old cluster's mark is still refused, since that is a rule of apply and a new read gives a new mark.
+If the old cluster was recovered after the backup, the restored one does not know that epoch, and refuses its positions with no way back that the manual vouches for. The same holds for a position from a restore of an earlier backup. A trim with an old cluster's mark is still refused, since that is a rule of apply and a new read gives a new mark.

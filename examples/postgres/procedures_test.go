@@ -255,7 +255,17 @@ func TestTheManualsWaysToMoreSharesAndToNewTables(t *testing.T) {
 	s.awaitOnce(len(s.streams))
 	stop()
 
-	s.sh(strings.Replace(samples(t, "guide/consumer-groups.md", "Rebuilding the tables")[0], "delete billing", "delete billing2", 1))
+	const rule = "driftproof retention set scans/ --prefix --max-age 7d --wait-for "
+	s.sh(rule + "billing2")
+	steps = samples(t, "guide/consumer-groups.md", "Rebuilding the tables")
+	last := strings.Replace(steps[1], "delete billing", "delete billing2", 1)
+	s.sh(steps[0])
+	if said, err := s.try("set +e\n" + last); err == nil { // as when it is pasted
+		t.Fatalf("while the rule waits for the old group, the last step gave %s", said)
+	}
+	s.awaitOnce(len(s.streams))
+	s.sh(rule + "billing3")
+	s.sh(last)
 	defer s.consume("billing3")()
 	s.awaitOnce(len(s.streams))
 }

@@ -28,9 +28,19 @@ From version 7 a group remembers that a seek to a time or to the present has mov
 ## Cost
 
 One byte for each group in a snapshot. Seeks from before version 7 are not remembered, so from release 0.8.0 on an empty position is also refused while the share's cursor is still that of such a seek.
-That covers a consumer which was stopped for the seek. One that ran on has overwritten the cursor with its own position, and then nothing tells of the seek. Refusing all older groups instead would stop each share of an export that has no file yet.
+That covers a consumer which was stopped for the seek. One that ran on has overwritten the cursor with its own position, and then nothing tells of the seek.
+That case is open. These ways to close it were weighed against the code, and none was built:
+
+| Attempt | Why it fails |
+| --- | --- |
+| Tell the seek from the saved position, which says where its feed began | Such a consumer never reads from the seek's cursor, so it saves the same position with a seek as without |
+| Tell it from the share's token | A restart of the consumer raises that too |
+| Find the seek in the log or among the stamps | The log is cut and stamps are forgotten, and a backup has no log |
+| Refuse for every group from before version 7 | The state of 0.7.0 does not say at which version a group was made, so that means every group |
+| Refuse whenever the share has a saved position | That stops each share of an export that has no file yet, and every consumer whose database was restored to before its first page |
 
 ## Test
 
 The end of the conformance rule `AnEmptyOwnPositionMeansTheBeginning`, in which the consumer got all three events again without the fix, and
 `TestAGroupRefusesEmptyPositionsFromAMoveUntilAllOfItGoesToTheStart` and `TestASeekFromBeforeVersion7StillRefusesAnEmptyPosition` in `internal/authority/state`.
+`TestKnownBugAnOverwrittenSeekFromBeforeVersion7AllowsAnEmptyPosition` there shows the open case.

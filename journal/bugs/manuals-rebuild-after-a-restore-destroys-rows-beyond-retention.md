@@ -16,6 +16,8 @@ The consumer's position was refused, and the advice had no condition. A reader o
 
 A restore now [counts as a recovery](../positions-through-a-restore.md) for positions and marks. So the tables stay. Where a rebuild is still needed, the manual says first that it gets only the kept events, and to keep the old tables.
 
+The new steps for a rebuild at first left a retention rule waiting for the old group, and cleared the tables though that group's deletion was refused. They now move the rule, and stop at that refusal.
+
 ## Cost
 
 None.

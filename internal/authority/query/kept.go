@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
@@ -50,9 +51,18 @@ func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
 	switch {
 	case err != nil || req.GetFrom() <= uint64(lost): // only the rest of its last page was lost
 		return err
+	case lost == 0 && standing == state.Forked:
+		first := max(s.first, a.firstKept(s.id))
+		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore may have lost events of %q that the reader has had, and a trim has left nothing that says which. "+
+			"The cluster has no event below %d, so keep what you have of those, and check the last of them against their source: "+
+			"discard only the rest, and read on from %[2]d with the mark \"any\"", req.GetShard(), first)
 	case lost == 0:
+		var way string
+		if instead, _ := s.log.PastBackup(); instead != nil && standing == state.UnknownEpoch {
+			way = fmt.Sprintf(". %s, discard nothing yet, and repeat this read with the mark %s", ifOfAnotherRestore, epoch.FormatMark(instead))
+		}
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reader's place in %q comes from another cluster, or from a part of the log that this one has lost, "+
-			"so numbers below %d may now belong to other events: discard what you have read, and read the stream again with no mark", req.GetShard(), req.GetFrom())
+			"so numbers below %d may now belong to other events: discard what you have read, and read the stream again with no mark%s", req.GetShard(), req.GetFrom(), way)
 	}
 	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore has lost events of %q that the reader has had, and numbers from %d on may now belong to others: "+
 		"discard those, and read on from %d with the mark \"any\"", req.GetShard(), lost, lost)
@@ -80,6 +90,8 @@ func (a Call) checkUnmarked(req *pb.ReadRequest, s stream) error {
 func (a Call) nextAt(s stream, fork uint64) (next wire.Seq, _ error) {
 	if s.index <= fork {
 		return s.end, nil
+	} else if noted := s.log.NextAt(s.id, fork); noted != 0 {
+		return noted, nil
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 	err := a.admittedTo(s.eventSources).InTurn(responseRead, func(ctx context.Context) (err error) {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/base64"
+	"fmt"
 	"hash/crc32"
 	"slices"
 
@@ -36,8 +37,7 @@ func (f *feedPage) checkKept(req *pb.FeedRequest) error {
 	mark, log, own := f.at.mark(), f.log, clusterSum(f.cfg.Cluster)
 	if f.at.Cluster != own {
 		if log = log.WithEarlierClusters(); !f.at.isOfAny(log.Epochs[:len(log.Epochs)-len(f.log.Epochs)]) {
-			return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s, and from no history that this one was restored from: "+
-				"check the address, or else start the feed again", f.cfg.Cluster)
+			return f.ofAnotherCluster()
 		}
 		f.at.Cluster = own
 	}
@@ -73,18 +73,38 @@ func clusterSum(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 // A share's holder from before a recovery may be refused before it hears that its lease has ended.
 const groupGoesOn = "A holder from before that has lost its lease, and the group goes on by itself from the positions that it had saved. "
 
-// pastFork refuses a position that had a mark, and has been cut since.
-func (f *feedPage) pastFork(had *pb.LogMark, fork uint64) error {
+// A restore of an earlier backup lacks a part of what this cluster has kept, so its readers would skip that.
+const ifOfAnotherRestore = "But if it comes from another restore of this cluster's backup, or of a later backup of the same history (never an earlier one)"
+
+// ofAnotherCluster refuses a position of no known epoch.
+func (f *feedPage) ofAnotherCluster() error {
+	var way string
+	if mark, fork := f.log.PastBackup(); mark != nil {
+		f.at.Cluster = clusterSum(f.cfg.Cluster)
+		f.at.cutAt(fork, len(f.sources))
+		way = ". " + ifOfAnotherRestore + ", " + f.wayBack(mark)
+	}
+	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s, and from no history that this one was restored from: "+
+		"check the address, or else start the feed again%s", f.cfg.Cluster, way)
+}
+
+// wayBack gives the steps for a position that had a mark, and has been cut since.
+func (f *feedPage) wayBack(had *pb.LogMark) string {
 	f.at.At.Milli, f.at.From.Milli, f.at.To.Milli = min(f.at.At.Milli, f.nowMs), min(f.at.From.Milli, f.nowMs), min(f.at.To.Milli, f.nowMs)
 	f.at.Pace = pace{}
 	f.markPosition()
+	return fmt.Sprintf("undo any lost events, which a read of each stream with the mark %s names, and go on from the base64 position %s",
+		epoch.FormatMark(had), base64.StdEncoding.EncodeToString(f.at.encode()))
+}
+
+// pastFork refuses such a position.
+func (f *feedPage) pastFork(had *pb.LogMark, fork uint64) error {
 	var ofGroup string
 	if f.group != nil {
 		ofGroup = groupGoesOn
 	}
 	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, since a recovery or a restore went back to index %d, and would skip events. "+
-		"%sIf you keep the position yourself, undo any lost events, which a read of each stream with the mark %s names, and go on from the base64 position %s",
-		fork, ofGroup, epoch.FormatMark(had), base64.StdEncoding.EncodeToString(f.at.encode()))
+		"%sIf you keep the position yourself, %s", fork, ofGroup, f.wayBack(had))
 }
 
 // lostPosition refuses a position of a lost history, of which no part is known to be this one's.

@@ -20,7 +20,8 @@ const markedAncestors = 8
 // epochBook says which history the state is of.
 type epochBook struct {
 	epochs, restoredEpochs epoch.Chain
-	halt                   *pb.Halt // nil unless the log is known to lack a commit
+	halt                   *pb.Halt   // nil unless the log is known to lack a commit
+	forks                  []forkEnds // oldest first
 }
 
 // Epochs stays valid without the machine's lock.
@@ -95,6 +96,9 @@ func (m *Machine) beginEpoch(h *pb.History) {
 			}
 			m.epochs = m.epochs.With(e)
 		}
+	}
+	if m.has(notedForks) {
+		m.forks = m.withPresentEnds()
 	}
 	m.halt, m.out.Epoch = nil, true
 	m.beginRecovery(h.GetBegunWith())

@@ -14,12 +14,13 @@ type LogView struct {
 	Index   uint64
 	lineage Lineage
 	// all also has the epochs of the clusters that this one was restored from. Their forks bound a read with no mark.
-	all epoch.Chain
+	all   epoch.Chain
+	forks []forkEnds
 }
 
 // Log returns the present view.
 func (m *Machine) Log() LogView {
-	l := LogView{Epochs: m.epochs, Index: m.index, lineage: m.lineage}
+	l := LogView{Epochs: m.epochs, Index: m.index, lineage: m.lineage, forks: m.forks}
 	if m.has(markedReads) {
 		l.all = m.allEpochs()
 	}
@@ -35,6 +36,21 @@ func (l LogView) WithEarlierClusters() LogView {
 		l.Epochs = l.all
 	}
 	return l
+}
+
+// PastBackup returns a mark that has passed the backup which this cluster was restored from, and its fork, or else nil.
+// It stands for any mark of another restore of that backup. This cluster knows no epoch of those, so only an operator can tell one.
+func (l LogView) PastBackup() (_ *pb.LogMark, fork uint64) {
+	restore := len(l.all) - len(l.Epochs) - 1
+	if restore < 1 {
+		return nil, 0
+	}
+	end := l.all[restore].GetFork()
+	mark := &pb.LogMark{Epoch: l.all[restore-1].GetId(), Index: end + 1, Lineage: l.lineage.Sum(end)}
+	if standing, fork := l.Judge(mark); standing == Forked && fork >= Origin {
+		return mark, fork
+	}
+	return nil, 0
 }
 
 // MarkAt names the log through an index that it has reached.

@@ -32,7 +32,7 @@ func (re Restore) restoreEpochs(floor wire.Token) {
 	for _, e := range re.m.allEpochs() {
 		kept = kept.With(e)
 	}
-	re.m.epochBook = epochBook{restoredEpochs: kept.With(restoreAt(re.m.index, floor))}
+	re.m.epochBook = epochBook{restoredEpochs: kept.With(restoreAt(re.m.index, floor)), forks: re.m.withPresentEnds()}
 }
 
 func (b *epochBook) appendRestoredEpochs(to []byte) []byte { return appendChain(to, b.restoredEpochs) }

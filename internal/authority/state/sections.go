@@ -28,6 +28,7 @@ var sections = []struct {
 	{version.V7, (*Machine).appendSoughtInboxes, (*loader).readSoughtInboxes},
 	{version.V7, (*Machine).appendWaitingSince, (*loader).readWaitingSince},
 	{version.V8, (*Machine).appendSnapshotStreams, (*loader).readSnapshotStreams},
+	{version.V8, (*Machine).appendForkEnds, (*loader).readForkEnds},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -44,6 +44,7 @@ const (
 	graceForReturns  applyRule = version.V7 // a grace period outlasts the silence only if a worker has returned
 	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark
 	markedTrims      applyRule = version.V6 // so does a trim of a stream that has grown since
+	notedForks       applyRule = version.V8 // a recovery notes where each stream ends
 
 	// Of keys, prefixes and administrative commands.
 	wholePrefixes    applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"

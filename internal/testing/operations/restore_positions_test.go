@@ -170,3 +170,60 @@ func TestARestoreAndAnErasureSayWhatStaysOfTheEarlierCluster(t *testing.T) {
 	check(t, contains(succeeds(t, third.command("erase")), where, second.ID, "has not reached"))
 	check(t, contains(succeeds(t, third.command("erase", "--resume", "--json")), `"not_reached"`, old.ID))
 }
+
+// hasAll fails the test unless the consumer goes back to the fork, and then gets every later event once.
+func (o *ownTables) hasAll(t *testing.T, client *driftproof.Client, atFork map[string]driftproof.Seq, more driftproof.Seq) {
+	t.Helper()
+	refusal := o.catchUp(t, client, 0, func() {})
+	if refusal == nil {
+		t.Fatal("the position was not refused")
+	} else if o.goBack(t, client, refusal); !maps.Equal(o.last, atFork) {
+		t.Fatalf("the consumer has gone back to %v, and not to %v", o.last, atFork)
+	}
+	check(t, o.catchUp(t, client, 0, func() {}))
+	for stream, last := range atFork {
+		if o.last[stream] != last+more {
+			t.Errorf("it has had %d events of %s, and not %d", o.last[stream], stream, last+more)
+		}
+	}
+}
+
+func TestARestoreNamesTheLostEventsOfStreamsThatWereTrimmedWhole(t *testing.T) {
+	t.Parallel()
+	old, o := start(t, local.Config{Servers: 1}), ownTables{last: map[string]driftproof.Seq{}}
+	atFork := map[string]driftproof.Seq{"quiet": 4, "busy": 4, "trimmed-later": 4}
+	for stream := range atFork {
+		put(t, old.client(), stream, 4)
+	}
+	check(t, o.catchUp(t, old.client(), 0, func() {}))
+	succeeds(t, old.command("trim", "quiet", "--all"))
+	succeeds(t, old.command("trim", "busy", "--all"))
+	file := old.backup()
+	put(t, old.client(), "busy", 2)
+	put(t, old.client(), "trimmed-later", 2)
+	check(t, o.catchUp(t, old.client(), 0, func() {}))
+	c := restore(t, file, freePort(t), nil)
+	succeeds(t, c.command("trim", "trimmed-later", "--all"))
+	for stream := range atFork {
+		put(t, c.client(), stream, 5)
+	}
+	o.hasAll(t, c.client(), atFork, 5)
+}
+
+func TestAFeedGetsEachEventOnceWhenARestoreIsDoneAgain(t *testing.T) {
+	t.Parallel()
+	old, o := start(t, local.Config{Servers: 1}), ownTables{last: map[string]driftproof.Seq{}}
+	write := func(c *driftproof.Client) { put(t, c, "a", 3); put(t, c, "b", 3) }
+	write(old.client())
+	earlier := old.backup()
+	write(old.client())
+	later := old.backup()
+	first := restore(t, later, freePort(t), nil).client()
+	write(first)
+	check(t, o.catchUp(t, first, 0, func() {}))
+	for i, file := range []string{later, earlier} {
+		client, kept := restore(t, file, freePort(t), nil, "--above", "1").client(), driftproof.Seq(6-3*i)
+		write(client)
+		o.hasAll(t, client, map[string]driftproof.Seq{"a": kept, "b": kept}, 3)
+	}
+}
