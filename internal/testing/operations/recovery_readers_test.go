@@ -63,10 +63,10 @@ func TestReadersAreToldWhatARecoveryHasLost(t *testing.T) {
 		t.Errorf("a stale read gave %s", text)
 	}
 
-	// The reader's last event and the one that took its number are both trimmed, so nothing says where the two parted.
+	// The reader's last event and the one that took its number are both trimmed, so only the note of the recovery says where the two parted.
 	put(t, client, "trimmed", 2)
 	succeeds(t, c.command("trim", "trimmed", "--before", "3", "--mark", "any"))
-	fails(t, c.command("read", "trimmed", "--from", "3", "--mark", trimmedMark), "read the stream again")
+	fails(t, c.command("read", "trimmed", "--from", "3", "--mark", trimmedMark), "numbers from 2 on", "read on from 2")
 }
 
 // The servers go back with their witnesses and records, so only the gateway knows better.
