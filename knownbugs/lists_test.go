@@ -62,8 +62,9 @@ func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
 			t.Errorf("no known issue or assumption names %s", name)
 		}
 	}
+	scenarios, _ := fs.Glob(os.DirFS(".."), "scenarios/*.toml")
 	for _, name := range named {
-		if !slices.Contains(all, name) {
+		if !slices.Contains(all, name) && !slices.Contains(scenarios, name) {
 			t.Errorf("the manual names %s, which does not exist", name)
 		}
 	}

@@ -1,5 +1,7 @@
 # A recalled lease was revoked while its worker waited for a busy door
 
+**This bug has come back, and is open.** It has shown again since 5d6b39a5, which is in release 0.7.0. [The last section](#its-return) has what is known.
+
 ## Found by
 
 An independent test of overload.
@@ -29,3 +31,11 @@ Two new fields. Under overload, rebalancing and `pool pause` wait for the flush 
 ## Test
 
 `TestARecallWaitsWhileItsWorkerIsFlushing` in `internal/authority/state`, the tests in `internal/client/holder/recall_test.go`, and `TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds` beside them.
+
+## Its return
+
+Commit 5d6b39a5 replaced the Go client's rules of sending. Release 0.6.0 lost no lease in this case, and two runs of 0.7.0 lost 30 and 32. A run on the way to 0.8.0, on three shared cores, lost 49 and released 14.
+With a fifth of the load, all 40 were released.
+
+The tests above still pass, because `TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds` moved to `internal/pace` with that commit, and no longer runs the whole client.
+The cause has not been traced, and no fix has been tried. The trial `recall-runs-out-behind-a-busy-door` in `knownbugs/testdata` shows it, and it is a [known issue](../../README.md#known-issues).
