@@ -524,6 +524,11 @@ func (r *inboxReader) take(ctx context.Context, e Event, handle func(Event) ([]I
 	if err := cmp.Or(r.block.checkShards(items), wire.CheckSave([]byte(r.suffix), items)); err != nil {
 		return r.block.lease.refuse(invalid(fmt.Errorf("the items for event %d of %s are refused: %w", e.Seq, e.Shard, err)))
 	}
+	if r.keeper != nil {
+		if err := r.keeper.replaceOutdated(ctx, e.Seq); err != nil {
+			return err
+		}
+	}
 	bytes := 0
 	for _, item := range items {
 		bytes += len(item.Subject) + len(item.Data)

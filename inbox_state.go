@@ -52,10 +52,11 @@ type stateKeeper struct {
 	stream string
 
 	// exists says that the stream has a whole snapshot. saved is the last event that it includes, which a seek may have put ahead of the cursor.
-	exists    bool
-	saved     Seq
-	size      int
-	due, free clock.Instant // the next must be taken by then, and not before then
+	// If so, that snapshot is outdated: the state is being built anew, perhaps by other code.
+	exists, outdated bool
+	saved            Seq
+	size             int
+	due, free        clock.Instant // the next must be taken by then, and not before then
 }
 
 // restore brings the state to the reader's cursor. skipsTrimmed says that an operator has given up the events that are gone.
@@ -103,7 +104,7 @@ func (k *stateKeeper) load(ctx context.Context) error {
 		} else if latest.At.Suffix != k.suffix || first < info.First || last >= info.Next {
 			return nil
 		} else if handled > k.last {
-			k.exists, k.saved = true, handled
+			k.exists, k.outdated, k.saved = true, true, handled
 			return k.checkReplaceable(ctx)
 		}
 		data, err := k.readParts(ctx, first, last)
@@ -154,14 +155,30 @@ func (k *stateKeeper) replay(ctx context.Context, from *Seq) error {
 // saveFirst stores the state while it is new, which has retention keep the whole partition. No event may be handled before that.
 // It is called again when the partition's first event has come, since until then the inbox could be deleted and created again.
 func (k *stateKeeper) saveFirst(ctx context.Context) error {
-	for k.exists = k.saved > 0; !k.exists; {
-		if err := k.store(ctx, 0); err != nil || k.exists {
+	if k.exists = k.saved > 0; k.exists {
+		return nil
+	}
+	return k.insist(ctx, 0)
+}
+
+// replaceOutdated is called when the state has handled an event, before the cursor moves there. The next holder would load an outdated
+// snapshot that the cursor has reached, so this one takes its place first. It is no further ahead of the cursor than that was.
+func (k *stateKeeper) replaceOutdated(ctx context.Context, handled Seq) error {
+	if !k.outdated || handled < k.saved {
+		return nil
+	}
+	return k.insist(ctx, handled)
+}
+
+// insist waits until a snapshot is stored that the block cannot go on without.
+func (k *stateKeeper) insist(ctx context.Context, at Seq) error {
+	for {
+		if err := k.store(ctx, at); err != nil || k.exists && !k.outdated {
 			return err
 		} else if clock.Sleep(ctx, k.client.clock, firstSnapshotRetry) != nil {
 			return context.Cause(ctx)
 		}
 	}
-	return nil
 }
 
 // saveIfDue is called between two pages. It replaces a snapshot only by a later one.
@@ -219,6 +236,6 @@ func (k *stateKeeper) save(ctx context.Context, store *Lease, at Seq) error {
 	if _, err := store.Flush(ctx); err != nil {
 		return err
 	}
-	k.exists, k.saved, k.size, k.due = true, at, len(data), k.client.clock.Now().Add(snapshotAge)
+	k.exists, k.outdated, k.saved, k.size, k.due = true, false, at, len(data), k.client.clock.Now().Add(snapshotAge)
 	return nil
 }

@@ -62,14 +62,16 @@ func rewindBeforeASnapshot(t *testing.T, c *driftproof.Client) {
 	p, err = c.NewProducer(ctx, "whole", driftproof.ProducerOptions{})
 	must(t, err)
 	must(t, p.Publish(ctx, make([]driftproof.Message, 5)...))
-	for _, pool := range []string{"ahead", "joined"} {
+	for _, pool := range []string{"ahead", "joined", "rebuilt"} {
 		must(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: 1, Partitions: 1}))
 		must(t, c.Admin().Seek(ctx, pool+"/block/0", driftproof.SeekOptions{Cursor: []byte("2" + inbox.SuffixOf("whole"))}))
 	}
-	store, err = c.Acquire(ctx, "kept-state/ahead/0")
-	must(t, err)
-	_, err = store.Append([]byte("1 1 5"+inbox.SuffixOf("whole")), []byte("the state"))
-	must(t, errors.Join(err, store.Release(ctx)))
+	for pool, cursor := range map[string]string{"ahead": "1 1 5", "rebuilt": "1 1 3"} {
+		store, err = c.Acquire(ctx, "kept-state/"+pool+"/0")
+		must(t, err)
+		_, err = store.Append([]byte(cursor+inbox.SuffixOf("whole")), []byte("the state"))
+		must(t, errors.Join(err, store.Release(ctx)))
+	}
 }
 
 func TestJavaInterface(t *testing.T) {

@@ -71,6 +71,9 @@ final class InboxReader {
         if (block.isDraining()) {
           return; // a function that has swallowed the interrupt may have returned too little
         }
+        if (keeper != null) {
+          keeper.replaceOutdated(event.seq());
+        }
         send(event, items);
         handled = event.seq();
         event = next(events);

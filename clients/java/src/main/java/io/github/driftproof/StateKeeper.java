@@ -36,6 +36,9 @@ final class StateKeeper {
   /** The last event that it includes, which a seek may have put ahead of the cursor. */
   private long saved;
 
+  /** It was ahead, so the state is being built anew, perhaps by other code. */
+  private boolean outdated;
+
   private int size;
 
   /** The next snapshot must be taken by then. */
@@ -109,6 +112,7 @@ final class StateKeeper {
         return;
       } else if (handled > last) {
         exists = true;
+        outdated = true;
         saved = handled;
         checkReplaceable(partition);
         return;
@@ -165,13 +169,32 @@ final class StateKeeper {
    * then the inbox could be deleted and created again.
    */
   void saveFirst() throws InterruptedException {
-    for (exists = saved > 0; !exists; ) {
-      store(0);
+    exists = saved > 0;
+    if (!exists) {
+      insist(0);
+    }
+  }
+
+  /**
+   * Is called when the state has handled an event, before the cursor moves there. The next holder
+   * would load an outdated snapshot that the cursor has reached, so this one takes its place first.
+   */
+  void replaceOutdated(long handled) throws InterruptedException {
+    if (outdated && handled >= saved) {
+      insist(handled);
+    }
+  }
+
+  /** Waits until a snapshot is stored that the block cannot go on without. */
+  private void insist(long last) throws InterruptedException {
+    while (true) {
+      store(last);
       if (block.isDraining()) {
         throw new InterruptedException();
-      } else if (!exists) {
-        Thread.sleep(FIRST_RETRY.toMillis());
+      } else if (exists && !outdated) {
+        return;
       }
+      Thread.sleep(FIRST_RETRY.toMillis());
     }
   }
 
@@ -220,6 +243,7 @@ final class StateKeeper {
     }
     store.flush();
     exists = true;
+    outdated = false;
     saved = last;
     size = data.length;
     due = System.nanoTime() + SNAPSHOT_AGE.toNanos();

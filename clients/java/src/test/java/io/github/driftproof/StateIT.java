@@ -113,6 +113,12 @@ class StateIT extends Live {
     assertEquals("1 1 5", snapshotAfterReplay("ahead").substring(0, 5));
   }
 
+  /** The test's cluster has a snapshot at event 3, in one part. */
+  @Test
+  void aStateThatIsBuiltAnewReplacesTheSnapshotThatItReaches() throws Exception {
+    assertEquals("2 3 3", snapshotAfterReplay("rebuilt").substring(0, 5));
+  }
+
   /** That takes the parts 1 and 2, so those from after the replay are 3 and 4. */
   @Test
   void aNewStateIsStoredBeforeItsReplay() throws Exception {
