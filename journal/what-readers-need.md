@@ -13,9 +13,9 @@ Independent tests of 0.7.0 found 17 faults in [retention that waits](retention-w
 
 | Reader | Needs |
 | --- | --- |
-| A block | What follows its cursor, if that names the inbox. A worker stores such a cursor before it reads, and after it has accepted a seek |
+| A block | What follows its cursor, if that names the inbox and [no seek has stored it](bugs/advised-seek-lets-the-age-limit-delete-a-states-history.md). A worker stores such a cursor before it reads, and after it has accepted a seek |
 | A state | What follows its snapshot, if that is whole and not ahead of the block's cursor. A worker stores the new state before it handles or replays an event |
-| A group | What follows the positions that its consumers have saved. A seek is not one, since a consumer with its own position ignores it |
+| A group | What follows the positions that its consumers have saved. A seek is not one, since a consumer with its own position ignores it. Nor is [what a resize makes of a seek](bugs/resize-after-a-seek-lets-a-rule-delete-unread-events.md) |
 
 | Question | Options | Chosen |
 | --- | --- | --- |

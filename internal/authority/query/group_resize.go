@@ -44,20 +44,46 @@ func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupR
 	return split, nil
 }
 
-// areNeeded reports whether beforeResizes could answer otherwise without some old cursors, for the events after a log index.
-func areNeeded(group *state.Group, kept, dropped [][][]byte, after uint64) bool {
-	leadsBack := func(cursor []byte) bool {
+// leadsBack reports whether a share's cursor has come of a resize.
+func leadsBack(group *state.Group) func(cursor []byte) bool {
+	return func(cursor []byte) bool {
 		p, ok := positionOf(group, cursor)
 		return ok && p.Began == 0
 	}
+}
+
+// seekToNow returns the log index of a cursor that is a seek to the present, or 0.
+func seekToNow(cursor []byte) uint64 {
+	if start, sought := state.ParseStart(cursor); sought && start.FromNow {
+		return start.Index
+	}
+	return 0
+}
+
+// lastSeekBeforeResizes returns the log index of the latest seek to the present that resizes have turned into positions, or 0.
+// Those lie at or before it, so one that has gone further was saved by a consumer.
+func lastSeekBeforeResizes(group *state.Group) (index uint64) {
+	for _, cursors := range group.Earlier {
+		for _, cursor := range cursors {
+			index = max(index, seekToNow(cursor))
+		}
+		if !slices.ContainsFunc(cursors, leadsBack(group)) {
+			break
+		}
+	}
+	return index
+}
+
+// areNeeded reports whether beforeResizes or lastSeekBeforeResizes could answer otherwise without some old cursors, for the events after a log index.
+func areNeeded(group *state.Group, kept, dropped [][][]byte, after uint64) bool {
 	isAhead := func(cursor []byte) bool {
 		p, ok := positionOf(group, cursor)
 		if p.Began == group.Index { // which is assumed without it
 			p.Began = 0
 		}
-		return ok && p.highest() > after
+		return ok && p.highest() > after || seekToNow(cursor) >= after
 	}
-	return !slices.ContainsFunc(kept, func(cursors [][]byte) bool { return !slices.ContainsFunc(cursors, leadsBack) }) &&
+	return !slices.ContainsFunc(kept, func(cursors [][]byte) bool { return !slices.ContainsFunc(cursors, leadsBack(group)) }) &&
 		slices.ContainsFunc(slices.Concat(dropped...), isAhead)
 }
 

@@ -79,7 +79,8 @@ type Needs struct {
 type poolAt struct {
 	name    string
 	cursors []string
-	sure    bool // a key that reaches the inbox has made the pool its reader
+	sought  []int // the blocks whose cursors are from a seek
+	sure    bool  // a key that reaches the inbox has made the pool its reader
 }
 
 // NeedsOf returns those of the inboxes that are wanted. It holds the state for one pool, or a few snapshots, at a time.
@@ -105,7 +106,7 @@ func NeedsOf(ctx context.Context, view Viewer, wanted func(inbox string) bool) (
 		step(func(m *state.Machine) {
 			for _, name := range slices.Compact(slices.Sorted(m.InboxesReadBy(pool))) {
 				if slices.Contains(inboxes, name) {
-					readers[name] = append(readers[name], poolAt{pool, m.BlockCursors(pool, len(m.Partitions(name))), m.SurelyReads(pool, name)})
+					readers[name] = append(readers[name], poolAt{pool, m.BlockCursors(pool, len(m.Partitions(name))), m.SoughtBlocks(pool), m.SurelyReads(pool, name)})
 				}
 			}
 		})
@@ -127,12 +128,17 @@ func NeedsOf(ctx context.Context, view Viewer, wanted func(inbox string) bool) (
 				}
 			})
 		}
-		n.OfInbox[name] = append(poolsNeeds(name, partitions, readers[name]), statesNeeds(partitions, readers[name], snapshots)...)
+		n.OfInbox[name] = poolsNeeds(name, partitions, readers[name])
+		for i := 0; i < len(readers[name]) && len(snapshots) > 0; i++ { // a snapshot that was taken meanwhile is not ahead of its cursor
+			pool := &readers[name][i]
+			step(func(m *state.Machine) { pool.cursors = m.BlockCursors(pool.name, len(partitions)) })
+		}
+		n.OfInbox[name] = append(n.OfInbox[name], statesNeeds(partitions, readers[name], snapshots)...)
 	}
 	return n, err
 }
 
-// poolsNeeds goes only by cursors that name the inbox. A block may refuse any other, and needs its whole partition until it has accepted it.
+// poolsNeeds goes only by cursors that a holder has stored, and that name the inbox. A block may refuse any other, and needs its whole partition until it has accepted it.
 func poolsNeeds(name string, partitions []state.Partition, pools []poolAt) (needs []Need) {
 	if !slices.ContainsFunc(pools, func(p poolAt) bool { return p.sure }) {
 		needs = []Need{{Reader: Reader{NoPool, name}}}
@@ -144,6 +150,9 @@ func poolsNeeds(name string, partitions []state.Partition, pools []poolAt) (need
 			if c := blockCursor(pool.cursors, block, p, suffix); c.Names() {
 				need.has[block] = c.Handled
 			}
+		}
+		for _, block := range pool.sought {
+			delete(need.has, block)
 		}
 		needs = append(needs, need)
 	}
@@ -279,13 +288,14 @@ func savedBy(view Viewer, name string) (g savedGroup, err error) {
 		}
 		return nil
 	})
+	soughtAt := lastSeekBeforeResizes(&g.Group)
 	for _, cursor := range g.cursors {
 		// A seek does not move a consumer that keeps its own position, so a share has passed nothing until its consumer has saved one.
-		// One that waits for a time to come saves the seek again, with the time that it has reached.
+		// Nor has one that a resize has made from a seek. One that waits for a time to come saves the seek again, with the time that it has reached.
 		p, ok := positionOf(&g.Group, cursor)
 		if start, sought := state.ParseStart(cursor); sought && start.FromNow && start.SinceUnixMilli != 0 {
 			p = position{At: place{Milli: start.Time.Milliseconds()}}
-		} else if sought || !ok || p.Version != 0 && !log.Fits(p.mark()) {
+		} else if sought || !ok || p.Version != 0 && !log.Fits(p.mark()) || p.Began == 0 && p.oldestIndex() <= soughtAt {
 			p = position{}
 		}
 		g.positions, g.reached = append(g.positions, p), min(g.reached, time.Duration(p.oldestMilli())*time.Millisecond)

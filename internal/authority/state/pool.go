@@ -59,6 +59,8 @@ type pool struct {
 	cursorTimes []time.Duration
 	// cursorWriters has the prefix of the key that stored each of those. It is empty for one from before version 7.
 	cursorWriters []string
+	// soughtBlocks says which blocks have their cursors from a seek, and not from a holder. It may be shorter than the pool.
+	soughtBlocks []bool
 	// soughtInbox is the checksum of the inbox that the last cursor named which a seek has replaced, or 0. See backlog.go.
 	soughtInbox uint64
 	inbox       *inboxState // nil unless it is an inbox

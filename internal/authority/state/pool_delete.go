@@ -156,7 +156,7 @@ func (m *Machine) dropShards(p *pool, keep uint32) error {
 		slices.SortFunc(of.extents, func(a, b extent) int { return cmp.Compare(a.index, b.index) })
 		blocks := of.blocksOf(int(size))
 		of.size, of.toRecall, of.cursorTimes = size, min(of.toRecall, uint32(blocks)), of.cursorTimes[:min(len(of.cursorTimes), blocks)]
-		of.cursorWriters = of.cursorWriters[:len(of.cursorTimes)]
+		of.cursorWriters, of.soughtBlocks = of.cursorWriters[:len(of.cursorTimes)], of.soughtBlocks[:min(len(of.soughtBlocks), blocks)]
 	}
 	m.extents, m.deletedPools, m.out.Sets = kept, m.deletedPools+1, true
 	return nil

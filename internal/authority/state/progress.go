@@ -22,6 +22,9 @@ func (m *Machine) timeNewBlocks() {
 
 // noteCursor takes what blockAt returns for a shard whose cursor a key has stored.
 func (m *Machine) noteCursor(p *pool, block uint32, key uint64) {
+	if p != nil && int(block) < len(p.soughtBlocks) {
+		p.soughtBlocks[block] = false
+	}
 	if p == nil || int(block) >= len(p.cursorTimes) {
 		return
 	}

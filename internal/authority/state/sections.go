@@ -29,6 +29,7 @@ var sections = []struct {
 	{version.V7, (*Machine).appendWaitingSince, (*loader).readWaitingSince},
 	{version.V8, (*Machine).appendSnapshotStreams, (*loader).readSnapshotStreams},
 	{version.V8, (*Machine).appendForkEnds, (*loader).readForkEnds},
+	{version.V8, (*Machine).appendSoughtBlocks, (*loader).readSoughtBlocks},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -75,6 +75,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		m.setCursor(id, sh, cursor)
 		p, block := m.blockAt(id)
 		m.noteCursor(p, block, key)
+		m.noteSoughtBlock(p, block)
 		m.retryNow(id)
 	}
 	if whole != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // judgeInboxSeek says why a block should not get a cursor. Its next holder could not tell: by then the partition may have grown past a
@@ -44,4 +45,52 @@ func (m *Machine) inboxesMeantBy(key uint64, p *pool, c inbox.Cursor) (inboxes [
 		}
 	}
 	return inboxes
+}
+
+// noteSoughtBlock takes what blockAt returns. A seek can store the same bytes as a worker, and only a worker's may let events be deleted.
+// No partition has a higher number than maxBlock.
+func (m *Machine) noteSoughtBlock(p *pool, block uint32) {
+	if m.has(notedSeeks) && p != nil && block < maxBlock {
+		p.setSought(block)
+	}
+}
+
+func (p *pool) setSought(block uint32) {
+	p.soughtBlocks = append(p.soughtBlocks, make([]bool, max(int(block)+1-len(p.soughtBlocks), 0))...)
+	p.soughtBlocks[block] = true
+}
+
+// SoughtBlocks returns, in order, the blocks of a pool whose holders have stored no cursor since a seek.
+func (ps *poolTable) SoughtBlocks(pool string) (blocks []int) {
+	if p := ps.poolsBy[pool]; p != nil {
+		for block, sought := range p.soughtBlocks {
+			if sought {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
+
+func (m *Machine) appendSoughtBlocks(b []byte) []byte {
+	for _, p := range m.pools {
+		if p.inner != nil {
+			blocks := m.SoughtBlocks(p.name)
+			b = varint.Append(b, uint64(len(blocks)))
+			for _, block := range blocks {
+				b = varint.Append(b, uint64(block))
+			}
+		}
+	}
+	return b
+}
+
+func (ld *loader) readSoughtBlocks() {
+	for _, p := range ld.pools {
+		if p.inner != nil {
+			for range ld.from.upTo(maxBlock) {
+				p.setSought(uint32(ld.from.below(maxBlock)))
+			}
+		}
+	}
 }

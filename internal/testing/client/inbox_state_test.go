@@ -91,7 +91,7 @@ func TestAStateCountsEachEventOnceThroughTakeovers(t *testing.T) {
 	if state := r.want(250_600, 250_599); state.handled > 150_000 {
 		t.Errorf("a new holder has handled %d events, so it found no snapshot", state.handled)
 	}
-	must(r.c.Admin().Forced().Trim(r.ctx, "in/0", 250_500))(t) // that holder took one at once
+	must(r.c.Admin().Trim(r.ctx, "in/0", 250_500))(t) // that holder took one at once
 	if state := r.want(events, events-1); state.handled != events-250_500 {
 		t.Errorf("a new holder has handled %d events", state.handled)
 	}
@@ -133,7 +133,7 @@ func TestASeekThatCannotWorkLeavesTheSnapshotAlone(t *testing.T) {
 	r := startTallying(t, 100)
 	r.want(40, 39)
 	r.want(50, 49) // its snapshot stands at 39
-	must(r.c.Admin().Forced().Trim(r.ctx, "in/0", 40))(t)
+	must(r.c.Admin().Trim(r.ctx, "in/0", 40))(t)
 	for _, back := range []driftproof.SeekOptions{{Start: true}, {Cursor: []byte("10")}} {
 		check(t, r.c.Admin().Seek(r.ctx, "scans/block/0", back))
 		if _, err := r.until(60); err == nil || !strings.Contains(err.Error(), "--cursor 39`") {

@@ -24,6 +24,8 @@ type shop struct {
 	sideState bool
 	position  []byte
 	upgraded  bool
+	// mends counts the changes of the handler. Each is followed by a seek that builds the states anew.
+	mends [2]byte
 }
 
 func (w *world) newShop(d dice) *shop {
@@ -41,6 +43,25 @@ type slowCounter struct {
 	counter
 	s *shop
 	b *driftproof.Block
+}
+
+// handler returns the version of the code that keeps the state.
+func (c *slowCounter) handler() byte {
+	if strings.HasPrefix(c.b.Name(), "out/") {
+		return c.s.mends[c.b.Index()]
+	}
+	return 0
+}
+
+func (c *slowCounter) MarshalBinary() ([]byte, error) {
+	data, err := c.counter.MarshalBinary()
+	return append(data, c.handler()), err
+}
+
+func (c *slowCounter) UnmarshalBinary(data []byte) error {
+	err := c.counter.UnmarshalBinary(data[:len(data)-1])
+	c.s.assert(c.n == 0 || data[len(data)-1] == c.handler(), "%s has loaded a state from before it was built anew", c.b.Name())
+	return err
 }
 
 func (c *slowCounter) Handle(e driftproof.Event) ([]driftproof.Item, error) {
@@ -166,8 +187,29 @@ func (s *shop) seekBlock() {
 	if latest, _ := inbox.ParseSnapshotCursor(s.describe(fmt.Sprint("state/", pool, "/", index)).Cursor); uint64(to) < latest.At.Handled {
 		to = 0
 	}
-	if s.describe(partition).First > to+1 {
+	if mistyped := s.upgraded && s.chance(0.4); mistyped {
+		s.sleep(5 * time.Second)
 		seek(former)
+	} else if s.describe(partition).First > to+1 {
+		seek(former)
+	}
+}
+
+// mend changes a block's handler and moves it to the start, while the inbox is whole.
+func (s *shop) mend() {
+	s.wait(time.Hour)
+	if index := s.IntN(2); s.describe(fmt.Sprint("in/", index)).First == 1 {
+		s.mends[index]++
+		s.seek(fmt.Sprint("out/block/", index), "")
+		s.run("out", 5*time.Second, false)
+	}
+}
+
+// resizeOwn leaves the group as its consumer needs it.
+func (s *shop) resizeOwn() {
+	for _, shares := range []int{2 + s.IntN(2), 1} {
+		s.must(s.admin.ResizeGroup(context.Background(), "own", shares), "resizing")
+		s.sleep(s.upTo(3 * time.Second))
 	}
 }
 
@@ -189,6 +231,7 @@ func (s *shop) addSet() {
 
 func (s *shop) upgrade() {
 	s.locked(func() {
+		s.raising = true // so that a new node has the next release, too
 		for _, n := range s.cluster.nodes {
 			n.program = nextRelease
 		}
@@ -213,10 +256,15 @@ func TestNoReaderIsPassedUnlessACommandIsForced(t *testing.T) {
 		s.run("out", 2*time.Second, false)
 		s.read("own", time.Second)
 		const steps = 80
-		upgradeAt := d.IntN(steps / 2)
+		upgradeAt, growAt := d.IntN(steps/2), d.IntN(steps/2)
+		s.run("out", time.Second, false) // its second holders take snapshots
+		s.mend()
 		for step := range steps {
 			if step == upgradeAt {
 				s.upgrade()
+			}
+			if step == growAt {
+				s.addSet()
 			}
 			pick(d,
 				func() { s.publish(s.c, 1+d.IntN(20)) },
@@ -227,13 +275,17 @@ func TestNoReaderIsPassedUnlessACommandIsForced(t *testing.T) {
 				func() {
 					to := pick(d, driftproof.SeekOptions{Start: true}, driftproof.SeekOptions{Now: true})
 					w.must(s.admin.Seek(ctx, pick(d, "sink", "own"), to), "seeking")
+					if d.chance(0.5) {
+						s.resizeOwn()
+					}
 				},
 				func() { w.must(s.admin.ResizeGroup(ctx, "sink", 1+d.IntN(3)), "resizing") },
-				s.seekBlock, s.seekBlock, s.giveState, s.tryRule, s.tryRule, s.tryTrim,
+				s.seekBlock, s.seekBlock, s.giveState, s.mend, s.tryRule, s.tryRule, s.tryTrim,
 			)()
 			w.sleep(d.upTo(3 * time.Second))
 		}
 		s.wait(time.Millisecond)
+		s.publish(s.c, 40) // a block has accepted a cursor that names its inbox once it has gone on from there
 		w.within("all events to be handled and deleted", func() {
 			for kept := 1; kept > 0; {
 				for _, pool := range []string{"out", "side"} {

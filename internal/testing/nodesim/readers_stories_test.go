@@ -93,6 +93,49 @@ func TestACursorCountsOnlyOnceItsBlockHasAcceptedIt(t *testing.T) {
 	})
 }
 
+func TestASeekThatNamesTheInboxCountsOnlyOnceItsBlockHasGoneOn(t *testing.T) {
+	tellOfShop(t, func(ctx context.Context, s *shop) {
+		s.must(s.admin.PutPool(ctx, driftproof.Pool{Name: "late", Shards: 2, Partitions: 2}), "creating a pool")
+		for _, pool := range []string{"late", "side"} {
+			for block := range 2 {
+				s.seek(fmt.Sprint(pool, "/block/", block), fmt.Sprint(s.eventsOf(block), inbox.SuffixOf("in")))
+			}
+		}
+		s.keeps(40)
+		s.must(s.admin.RetirePool(ctx, "late"), "retiring")
+		s.sideState = true
+		s.publish(s.c, 40)
+		s.run("side", 10*time.Second, false)
+		s.run("side", 10*time.Second, false)
+		s.keeps(0)
+	})
+}
+
+func TestAStateThatWasBuiltAnewOutlastsItsHolder(t *testing.T) {
+	tellOfShop(t, func(_ context.Context, s *shop) {
+		s.snapshotAll()
+		s.mend()
+		s.run("out", time.Second, false)
+	})
+}
+
+func TestAResizeDoesNotMakeASeekCountAsASavedPosition(t *testing.T) {
+	tellOfShop(t, func(ctx context.Context, s *shop) {
+		s.read("own", time.Second)
+		s.snapshotAll()
+		s.read("sink", 5*time.Second)
+		s.must(s.admin.Seek(ctx, "own", driftproof.SeekOptions{Now: true}), "seeking")
+		s.resizeOwn()
+		s.keeps(0)
+		kept, _ := s.bounds("out")
+		s.assert(kept == 40, "%d events are kept, and the consumer has had none", kept)
+		s.read("own", 5*time.Second)
+		s.sleep(10 * time.Second)
+		kept, _ = s.bounds("out")
+		s.assert(kept == 0, "%d events are kept, and the consumers need none", kept)
+	})
+}
+
 func TestASnapshotAheadOfItsCursorIsKeptAndSoIsItsPartition(t *testing.T) {
 	tellOfShop(t, func(_ context.Context, s *shop) {
 		s.snapshotAll()
