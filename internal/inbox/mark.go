@@ -64,6 +64,11 @@ func added(number uint64, messages []wire.Message) (sum uint64) {
 	return sum
 }
 
+// eventAdding returns the checksum of the one event that would add so much under a number.
+func eventAdding(number, added uint64) uint32 {
+	return uint32(wire.Unmix(wire.Mix(0, number), added^added>>32))
+}
+
 func (m Mark) plus(count int, added uint64) Mark {
 	if m.Number += uint64(count); m.Sum != 0 {
 		m.Sum += added
@@ -143,7 +148,7 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 	}
 	after := at.In(in).plus(len(stored), added(at.Number, stored))
 	if after.Epoch = in.GetEpoch(); after.Number == next && Differ(after.Sum, in.GetRunningSum()) {
-		return at, conflict("this producer has already published other events under some of its numbers up to %d: give new events a new id, or the numbers from %d on", next-1, next)
+		return at, otherEvents(next-1, next)
 	}
 	return after.In(in), nil
 }
@@ -164,6 +169,33 @@ func Compared(in *pb.Inbox, from, to Mark) (bool, error) {
 	}
 	return false, conflict("the inbox has this producer's numbers below %d already, and cannot compare their events for a sender that starts at %d: "+
 		"start at 1, or go on from %[1]d, or give new events a new id", next, from.Number)
+}
+
+// CheckStarts compares all of a sender's events at each number that it has just reached and from which a sender with no running checksum
+// may start. A door needs that, since it keeps nothing between calls: the next call may come without its mark, and pass for such a start.
+// It takes the messages that Skip has passed to reach the mark.
+func CheckStarts(in *pb.Inbox, to Mark, passed []wire.Message) error {
+	last, next := in.GetLastPublish(), in.GetNext()
+	for _, start := range [...]struct {
+		number uint64
+		sum    uint64 // the inbox's running checksum there, or after one more event
+		event  uint32 // that event's checksum
+		ahead  bool
+	}{{last - 1, in.GetSumBeforeLast(), in.GetEventBeforeLast(), true}, {last, in.GetSumBeforeLast(), 0, false}, {next - 1, in.GetRunningSum(), in.GetLastSum(), true}} {
+		since := to.Number - start.number
+		if to.Sum == 0 || start.sum == 0 || start.number > to.Number || since >= uint64(len(passed)) {
+			continue
+		}
+		own := to.Sum - added(start.number, passed[uint64(len(passed))-since:])
+		if !start.ahead && own != start.sum || start.event != 0 && eventAdding(start.number, start.sum-own) != start.event {
+			return otherEvents(start.number-1, next)
+		}
+	}
+	return nil
+}
+
+func otherEvents(upTo, next uint64) error {
+	return conflict("this producer has already published other events under some of its numbers up to %d: give new events a new id, or the numbers from %d on", upTo, next)
 }
 
 func conflict(format string, args ...any) error {

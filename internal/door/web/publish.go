@@ -147,11 +147,14 @@ func skip(in *pb.Inbox, id inbox.Producer, from inbox.Mark, messages []wire.Mess
 	}
 	compared, err := inbox.Compared(in, from, to)
 	p := published{to, int(to.Number - from.Number), !compared}
-	if !replay && !compared && err == nil {
+	switch {
+	case compared || err != nil:
+		return p, err
+	case !replay:
 		return p, pb.Errorf(pb.Code_CODE_CONFLICT, "the inbox has this producer's numbers below %d already, and compares their events only together: "+
 			"go on from %[1]d, or send them all with `replay`, as the clients do from 0.7.0 on, or give new events a new id", in.GetNext())
 	}
-	return p, err
+	return p, inbox.CheckStarts(in, to, messages[:p.repeated])
 }
 
 // publishAs stores those of the messages that the inbox lacks.

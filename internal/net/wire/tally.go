@@ -19,6 +19,11 @@ func Mix(hash, n uint64) uint64 {
 	return bits.RotateLeft64((hash^n)*0x9e3779b97f4a7c15, 29) * 0xbf58476d1ce4e5b9
 }
 
+// Unmix returns the number that Mix has hashed into a hash. Its factors are the inverses of those of Mix.
+func Unmix(hash, mixed uint64) uint64 {
+	return bits.RotateLeft64(mixed*0x96de1b173f119089, -29)*0xf1de83e19937733d ^ hash
+}
+
 // tallied is what a Tally needs of an append's head.
 type tallied struct {
 	token Token

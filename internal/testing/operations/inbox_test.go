@@ -120,8 +120,9 @@ func TestADoorConfirmsOnlyRepeatsThatItHasCompared(t *testing.T) {
 		return `, "replay": true, "mark": "` + a.Mark + `"`
 	}
 	publish(17, "xyzdefg", markOf(publish(0, "", "", `"next":"23"`)), "CONFLICT")
-	outdated := markOf(publish(1, header+"x", `, "replay": true`, `"uncompared":true`))
-	publish(18, "yz", outdated, `"uncompared":true`)
+	publish(18, "bc", markOf(publish(1, header+"x", `, "replay": true`, `"uncompared":true`)), "CONFLICT") // the next call could begin anew
+	outdated := markOf(publish(1, header+"a", `, "replay": true`, `"uncompared":true`))
+	publish(18, "bc", outdated, `"uncompared":true`)
 	publish(20, "defg", `, "replay": true`, "INVALID") // it would pass for a retry of the last publish
 	publish(20, "defg", outdated, "INVALID")
 	publish(1, header+"x", "", "CONFLICT")
