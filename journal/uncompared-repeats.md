@@ -23,6 +23,8 @@ the exception for fresh ids out of Go, and the door's trust in apply's verdict "
 A caller over HTTP may know no running checksum, and must still be able to send its last call again. So from version 7 the inbox keeps the number at which the last publish began, and the running checksum before it. A sender at
 that number takes that checksum for its own, and needs no further rule. A call that was partly a repeat is not covered, since only its new part was published. Its retry may get a conflict that names the next number.
 
+A call of a replay that has lost its mark passes for such a retry. So the door [compares a replay](bugs/replay-with-the-look-ups-mark-confirms-events-that-differ.md) at each number from which a sender without one can start.
+
 ## How the door says "not yet"
 
 | Option | Against it |
@@ -85,9 +87,26 @@ For version 8 the aim was to refuse that client, and keep the one of 0.7.0 worki
 | Telling it to ask again in 20 s | 0.6.0 asks within 3.4 s, and 0.7.0 waits. But each failover would stall a producer for 5 s, and a paused client would pass for the later one |
 | **A version in the hello, from 0.8.0 on** | Chosen. It also stops 0.7.0, so the refusal is as narrow as we could make it |
 
-Only the look-up of a used id of the program's own is refused. A running producer needs that too, after a failover, and the command makes one when it ends. So the door notes the running checksums of the publishes on the connection,
-and answers once after each publish if the inbox's checksum is among them. We first answered only after a refused publish, which failed the command's last look-up.
-A producer whose connection breaks between a publish and its look-up stops with the refusal, and loses nothing.
+Only the look-up of a used id of the program's own is screened. A running producer needs that too, after a failover, and the command makes one when it ends. So the door notes how far each producer has sent on the connection.
 
-Two cases remain a known issue. One is an issued id that was saved and given again. Every producer of 0.7.0 has such an id by default, and the same rule would stop some of them in a double fault.
+| The look-up | Gets |
+| --- | --- |
+| Is the first since a publish, and the inbox has come no further than that producer has sent | The plain answer. Even 0.6.0 then compares all repeats, by its running checksum |
+| Comes on a client's first connection, which has had no publish of that producer | A refusal that names the cause, since the producer is being opened |
+| Is any other | The answer with all events doubted but the latest, unless the opening covers them. The client can go on from the next number, and refuses the repeats that it might not compare |
+
+We first answered only after a refused publish, which failed the command's last look-up. We then kept the last 2,048 marks of a connection, and refused all other look-ups.
+That stopped [programs with many producers](bugs/earlier-go-program-with-many-producers-stops-at-one-fault.md), and [a command whose door had restarted](bugs/earlier-publish-command-fails-after-one-restart-of-its-door.md).
+
+A running producer still stops, and loses nothing, if it asks about several repeats that it has not sent on that connection. That happens if the connection breaks between the answer to a repeated publish and the answer to its look-up,
+or if it is replaying at `upgrade finish`. These ways to keep it going were weighed against the clients' source, and not built.
+
+| The door | Against it |
+| --- | --- |
+| Gives each connection one plain answer for each producer | A new producer of 0.6.0 needs two, and would lose events whenever it changed its door between them |
+| Gives an answer that only an open producer can use | Both pass it to the same function with the same number and epoch. They differ only in the running checksum, whose absence makes 0.6.0 compare less |
+| Has the client publish again before it asks | An error either ends the producer or has the look-up repeated. A lower next number ends it or, if it is just the producer's own, needs a number that the look-up does not name |
+| Keeps answering a replay that began before `upgrade finish` | It may be one of 0.6.0, whose loss would then outlast the upgrade |
+
+Besides the client of 0.5.0, which knows no doubt, two losses remain a known issue. One is an issued id that was saved and given again. Every producer of 0.7.0 has such an id by default, and the same rule would stop some of them in a double fault.
 The other is two producers of one client that use the same id at the same time, whose look-ups a door cannot tell apart.

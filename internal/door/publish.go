@@ -86,7 +86,7 @@ func (c *conn) checkHead(item []byte) error {
 	switch head, ok := inbox.ParseHead(save.Cursor); {
 	case err != nil || !ok:
 	case head.Epoch != 0:
-		c.earlier.notePublish(&head, save.Number, save.Number+uint64(a.Events()))
+		c.earlier.notePublish(a.Shard, &head, save.Number+uint64(a.Events()))
 	case head.Producer.IsStopped(0, c.door.upstream.Epochs().ForPublishes()):
 		return inbox.ErrNoEpoch
 	case head.Producer == c.lookedUp:

@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestOnlyAClientThatCannotNameAnEpochIsStoppedForIt(t *testing.T) {
@@ -36,23 +37,68 @@ func TestOnlyAClientThatCannotNameAnEpochIsStoppedForIt(t *testing.T) {
 	}
 }
 
-func TestAnEarlierClientIsToldOnlyOfItsOwnEventsAndOnlyOnce(t *testing.T) {
-	var e earlierProducers
-	id := must(inbox.ParseID("log"))
-	for n := range uint64(3 * mostMarks) {
-		e.notePublish(&inbox.Head{Producer: id, Before: 1 + 7*n, Added: 7}, 1+n, 2+n)
+// confirms reports whether an earlier client could confirm repeats from its look-up of a producer, in the inbox with that first shard.
+func confirms(t *testing.T, e *earlierProducers, shard uint32, producer, next uint64) bool {
+	t.Helper()
+	found := &pb.Inbox{FirstShard: shard, Next: next, RunningSum: 5}
+	if e.screen("log", inbox.Producer{Sum: producer}, found) != nil {
+		return false
+	} else if found.GetDoubted() >= next {
+		t.Errorf("it cannot go on from %d after %v", next, found)
 	}
-	const next = 3*mostMarks - 64
-	own := &pb.Inbox{Next: next, RunningSum: 1 + 7*(next-1)}
-	want := func(when string, found *pb.Inbox, told bool) {
-		if e.isRunning(id, found) != told {
-			t.Errorf("%s, want it told: %v", when, told)
+	return found.GetDoubted() < next-1
+}
+
+func TestAnEarlierClientConfirmsRepeatsOnlyIfItWillCompareThem(t *testing.T) {
+	for _, founding := range []uint64{0, 1} {
+		e, head := newEarlierProducers(&pb.Hello{Founding: founding}), &inbox.Head{Before: 1}
+		if err := e.screen("log", head.Producer, &pb.Inbox{Next: 50}); (err == nil) != (founding != 0) {
+			t.Errorf("with the founding %d, a look-up with no publish before it gave %v", founding, err)
 		}
+		want := func(when string, shard uint32, next uint64, told bool) {
+			if confirms(t, e, shard, 0, next) != told {
+				t.Errorf("%s, want it to confirm: %v", when, told)
+			}
+		}
+		want("before it has published", 1, 50, false)
+		e.notePublish(1, &inbox.Head{}, 60)
+		want("with no running checksum", 1, 50, false)
+		e.notePublish(1, head, 60)
+		want("if another has come further", 1, 61, false)
+		e.notePublish(1, head, 40)
+		want("in another inbox", 2, 50, false)
+		want("as far as it has sent", 1, 50, true)
+		want("a second time", 1, 50, false)
 	}
-	want("with another's events", &pb.Inbox{Next: next, RunningSum: 5}, false)
-	want("with its own", own, true)
-	want("a second time", own, false)
-	if len(e.marks)+len(e.olderMarks) > 2*(mostMarks+3) {
-		t.Error("it keeps ever more marks")
+}
+
+func TestAnEarlierClientsProducersDoNotPushEachOtherOut(t *testing.T) {
+	var e earlierProducers
+	publish := func(producer, end uint64) {
+		e.notePublish(1, &inbox.Head{Producer: inbox.Producer{Sum: producer}, Before: 1}, end)
 	}
+	for producer := range uint64(3 * mostEarlierProducers) {
+		publish(producer, 50)
+	}
+	for end := range uint64(3 * mostEarlierProducers) {
+		publish(end%100, 50+end)
+	}
+	if !confirms(t, &e, 1, 2*mostEarlierProducers, 50) {
+		t.Error("a producer is forgotten")
+	}
+	if len(e.recent)+len(e.older) > 2*mostEarlierProducers {
+		t.Error("it keeps ever more producers")
+	}
+}
+
+// Its look-up is then the same as that of a new producer of 0.6.0, which would lose events.
+func TestKnownBugAnEarlierProducerStopsIfItAsksAboutRepeatsOnANewConnection(t *testing.T) {
+	id, events := must(inbox.ParseID("log")), make([]wire.Message, 2)
+	at := inbox.Mark{Epoch: 1, Number: 20, Sum: 7}
+	_, after := inbox.NewCoder(nil, id).Code(nil, 0, at, events)
+	found := &pb.Inbox{Epoch: 1, Next: after.Number, RunningSum: after.Sum, LastSum: uint32(wire.MessageSum(events[1]))}
+	must(inbox.Skip(found, id, at, events))
+	must(0, newEarlierProducers(&pb.Hello{Founding: 1}).screen("log", id, found))
+	_, err := inbox.Skip(found, id, at, events)
+	knownbug.Expect(t, pb.CodeOf(err) == pb.Code_CODE_CONFLICT, "a producer was refused its own repeats")
 }

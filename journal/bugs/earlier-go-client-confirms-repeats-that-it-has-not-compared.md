@@ -19,9 +19,9 @@ From version 8 on, a door keeps that answer from a Go client that does not name 
 
 ## Cost
 
-A door cannot tell 0.6.0 from 0.7.0 or 0.7.1, so Go programs and commands of those can no longer resume or replay an id of their own. For each of their publishes under one, the door notes three entries in a map.
+A door cannot tell 0.6.0 from 0.7.0 or 0.7.1, so Go programs and commands of those can no longer count on opening a used id of their own. For each of their publishes under one, the door writes an entry in a map.
 
 ## Test
 
 `TestAnEarlierCommandMayNotGoOnWithAnIDOfItsOwn` and `TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers` in internal/testing/operations run the earlier commands.
-`TestAnEarlierClientIsToldOnlyOfItsOwnEventsAndOnlyOnce` in internal/door tests the rule.
+`TestAnEarlierClientConfirmsRepeatsOnlyIfItWillCompareThem` in internal/door tests the rule.

@@ -15,7 +15,7 @@ A sender with no running checksum is lent the inbox's own at the start of the la
 
 ## Fix
 
-A call with `replay` that goes on from a number above 1 is refused unless it has a mark that reaches that number. That also covers a caller that keeps sending its first answer's mark.
+A call with `replay` that goes on from a number above 1 is refused unless it has a mark that reaches that number. That covers a caller that keeps sending its first answer's mark, but [not the look-up's](replay-with-the-look-ups-mark-confirms-events-that-differ.md).
 Refusing only the calls that turn out to have repeats would have failed such a caller in a failover, and not on its first run.
 
 The door keeps nothing between calls. So an answer speaks for earlier calls only within one replay, in which each call has the mark of the answer before it, and the API now says so.

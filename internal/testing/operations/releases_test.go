@@ -61,6 +61,39 @@ func TestAnEarlierCommandMayNotGoOnWithAnIDOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestAnEarlierCommandThatIsRunningConfirmsNoRepeatsOfAnother(t *testing.T) {
+	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	cmd, out := exec.Command(earlier, "publish", "in", "--producer", "scans.csv"), new(strings.Builder)
+	cmd.Env, cmd.Stderr = c.env(), out
+	in, err := cmd.StdinPipe()
+	check(t, err)
+	check(t, cmd.Start())
+	_, err = in.Write([]byte(longHeader))
+	check(t, err)
+	c.awaitPublished(t, "scans.csv", strings.Count(longHeader, "\n"))
+	other := c.command("publish", "in", "--producer", "scans.csv")
+	other.Stdin = strings.NewReader(longHeader + "a\nb\nc\nd\n")
+	succeeds(t, other)
+	c.Servers[0].Kill()
+	check(t, c.Servers[0].Start(deadline(t)))
+	_, err = in.Write([]byte("x\ny\n"))
+	check(t, errors.Join(err, in.Close()))
+	if err := cmd.Wait(); err == nil || !strings.Contains(out.String(), "cannot confirm") {
+		t.Errorf("other lines under numbers that were taken got %v: %s", err, out)
+	}
+}
+
+func (c cluster) awaitPublished(t *testing.T, producer string, count int) {
+	t.Helper()
+	eventually(t, func() error {
+		if found := c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": %q}`, producer)); !strings.Contains(found, fmt.Sprintf(`"next":"%d"`, count+1)) {
+			return fmt.Errorf("want %d lines: %s", count, found)
+		}
+		return nil
+	})
+}
+
 func TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers(t *testing.T) {
 	c, earlier := startSets(t, local.Config{}), releases.Earlier(t)
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
@@ -77,17 +110,17 @@ func TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers(t *testing.T) {
 		check(t, n.Start(deadline(t)))
 		c.healthy()
 	}
-	stored := func(count int) {
-		eventually(t, func() error {
-			if found := c.post("Publish", `{"inbox": "in", "producer": "scans.csv"}`); !strings.Contains(found, fmt.Sprintf(`"next":"%d"`, count+1)) {
-				return fmt.Errorf("want %d lines: %s", count, found)
-			}
-			return nil
-		})
-	}
+	stored := func(count int) { c.awaitPublished(t, "scans.csv", count) }
 	stored(len(c.Servers) * lines)
 	_, err = in.Write([]byte("last\n"))
-	check(t, errors.Join(err, in.Close(), cmd.Wait()))
+	check(t, err)
+	stored(len(c.Servers)*lines + 1)
+	for _, n := range c.Servers { // so that it looks its producer up on a connection that has had no publish
+		n.Kill()
+		check(t, n.Start(deadline(t)))
+		c.healthy()
+	}
+	check(t, errors.Join(in.Close(), cmd.Wait()))
 	stored(len(c.Servers)*lines + 1)
 }
 
