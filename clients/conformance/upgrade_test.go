@@ -89,6 +89,7 @@ func (w *world) repeatEvents(id, openAt, sendAt, allowedRefusal string) {
 		calls, want string
 	}{
 		{1, "#aX", "[conflict]"},
+		{1, "#abX", "[conflict]"}, // no door can compare it there, so the close must report it
 		{1, "#ab cdef", "[conflict ]"},
 		{1, "#aX cdef", "[conflict conflict]"},
 		{18, "XY", "[conflict]"},

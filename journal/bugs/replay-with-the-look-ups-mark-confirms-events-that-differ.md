@@ -32,6 +32,9 @@ A caller that passes the mark which another source got for that very number clai
 
 The up to three calls of a replay that reach those numbers have some of their events hashed again. A call with no repeats pays nothing.
 
+A replay that differs may now stop sooner, and a close does not repeat a failure that a call has reported. The conformance rule `NoUpgradeConfirmsARepeatThatIsNotCompared` failed for that reason, since its close relied on a replay
+that ended at the last publish and stayed uncompared. It gained a replay that ends one event later, and kept all its checks.
+
 ## Test
 
 `TestAReplayConfirmsNoOtherEventWhateverMarksItPasses` in internal/door/web, and `TestADoorConfirmsOnlyRepeatsThatItHasCompared` in internal/testing/operations.
