@@ -53,7 +53,7 @@ func (c *Config) record(undo *teardown, data *folder) (disk.FS, error) {
 		return nil, NoRecord(err)
 	} else if err := archive.CheckMounted(dir); err != nil {
 		return nil, fmt.Errorf("the disk of the server's record is missing: %w. Mount it, or give another --record-dir if it is gone for good", err)
-	} else if err := checkRecordMount(data, dir, archive.MountPoint); err != nil {
+	} else if err := checkRecordMount(data, dir, archive.MountPoint, archive.MountRoot); err != nil {
 		return nil, err
 	} else if err := disk.Dir(dir).MkdirAll("."); err != nil {
 		return nil, NoRecord(err)
@@ -89,23 +89,31 @@ func cannotBeSynced(err error) bool {
 	return errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }
 
-// recordMountFile is in the data folder, and has two lines: the record's folder, and the mount point that this was last under.
+// recordMountFile is in the data folder, and has three lines: the record's folder, the mount point that this was last under, and that mount's root.
 // Earlier releases ignore it.
 const recordMountFile = "record-mount"
 
 // checkRecordMount keeps a server from beginning a record in a bare mount point. The disk's return would hide that one, and
 // bring back an old one, which agrees with an old data folder.
-func checkRecordMount(data *folder, dir string, mountPoint func(string) string) error {
+func checkRecordMount(data *folder, dir string, mountPoint, mountRoot func(string) string) error {
 	noted, err := disk.ReadFile(data.fs, recordMountFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cannot read %s: %w: start the server again once it can, or delete that file if the record's disk is mounted", filepath.Join(data.dir, recordMountFile), err)
 	}
 	was, sameDir := strings.CutPrefix(string(noted), dir+"\n")
-	if was, whole := strings.CutSuffix(was, "\n"); sameDir && whole && filepath.IsAbs(was) && cmp.Or(mountPoint(was), was) != was {
+	was, rest, whole := strings.Cut(was, "\n")
+	if sameDir && whole && filepath.IsAbs(was) && cmp.Or(mountPoint(was), was) != was {
 		return fmt.Errorf("the disk of the server's record is missing: it was mounted on %s, and nothing is mounted there now. "+
 			"Mount it, or if it is gone for good give another --record-dir or delete %s", was, filepath.Join(data.dir, recordMountFile))
 	}
-	if now := dir + "\n" + mountPoint(dir) + "\n"; now != string(noted) {
+	// A container's volume is always a mount point. If the host's disk is missing, it shows a folder of the disk beneath.
+	point := mountPoint(dir)
+	root := mountRoot(point)
+	if hadRoot, whole := strings.CutSuffix(rest, "\n"); sameDir && whole && was == point && hadRoot != "" && root != "" && root != hadRoot && !HasRun(dir) {
+		return fmt.Errorf("the disk of the server's record is missing: the volume %s was the folder %s of its disk, and is now the folder %s, which has no record. "+
+			"Mount the disk on the host, or if it is gone for good give another --record-dir or delete %s", was, hadRoot, root, filepath.Join(data.dir, recordMountFile))
+	}
+	if now := dir + "\n" + point + "\n" + root + "\n"; now != string(noted) {
 		if err := disk.WriteFile(data.fs, recordMountFile, []byte(now)); !errors.Is(err, syscall.ENOSPC) { // a full server must start to free space
 			return err
 		}

@@ -33,9 +33,27 @@ func TestAServerBeginsNoRecordInItsBareMountPoint(t *testing.T) {
 		{"with the disk, or a new one", "/records/c.1", mounted, false},
 		{"with another folder", "/home/c.1", unmounted, false},
 	} {
-		if err := checkRecordMount(data, start.dir, start.mountPoint); (err != nil) != start.refused {
+		if err := checkRecordMount(data, start.dir, start.mountPoint, func(string) string { return "/" }); (err != nil) != start.refused {
 			t.Errorf("a start %s gave %v", start.name, err)
 		}
+	}
+}
+
+func TestAServerBeginsNoRecordInAVolumeWhoseDiskIsMissing(t *testing.T) {
+	data, dir := &folder{fs: disk.Dir(t.TempDir())}, t.TempDir()
+	start := func(root string) error {
+		return checkRecordMount(data, dir, func(string) string { return "/record" }, func(string) string { return root })
+	}
+	if err := errors.Join(start("/"), start("/")); err != nil {
+		t.Fatalf("with the disk, or a new one: %v", err)
+	}
+	for range 2 {
+		if err := start("/var/lib/record"); err == nil || !strings.Contains(err.Error(), "Mount the disk on the host") {
+			t.Errorf("without the disk: %v", err)
+		}
+	}
+	if err := errors.Join(os.WriteFile(filepath.Join(dir, "members"), []byte("any"), 0o600), start("/moved")); err != nil {
+		t.Errorf("with a record that was taken along: %v", err)
 	}
 }
 

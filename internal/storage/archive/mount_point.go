@@ -1,6 +1,10 @@
 package archive
 
-import "path/filepath"
+import (
+	"os"
+	"path/filepath"
+	"strings"
+)
 
 // MountPoint returns where the file system that has a path is mounted, or "" if that is not known. The path need not exist.
 func MountPoint(path string) string {
@@ -11,4 +15,20 @@ func MountPoint(path string) string {
 		}
 	}
 	return path
+}
+
+// MountRoot returns which folder of its file system a mount point shows, or "" if that is not known. A bind mount may show any.
+func MountRoot(mountPoint string) string {
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	return mountRoot(string(table), mountPoint)
+}
+
+// mountRoot takes the last mount there, which hides the others.
+func mountRoot(table, mountPoint string) (root string) {
+	for line := range strings.Lines(table) {
+		if fields := strings.Fields(line); len(fields) > 4 && strings.ReplaceAll(fields[4], `\040`, " ") == mountPoint {
+			root = fields[3]
+		}
+	}
+	return root
 }
