@@ -765,6 +765,8 @@ In an upgrade, the new release's workers start before `upgrade finish` if the ru
 | `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` and the two beside it | Stricter. The gateway is muted for 5 s, and no longer for 4 s |
 | `TestAServerThatWasReplacedUnderItsIDIsUnsure` | The replacement has a record of its own, as on another machine. With a shared one, the first process is now unsure from its start, and has no cause to warn |
 | Each test that vouches | It gives `--above 1`, which raises no token |
+| `TestARecoveryHeedsTheRecordOfAServerWithNoData` | Same assertion. Two servers lose only the file that knows the lease, and no longer their whole records. A witness whose record has gone may be old, so that vouch now waits for an hour |
+| `TestJudgingADisk` and `TestEveryFolderWitnessAndRecord` | Stricter. A founded folder is marked unless this is its first start, and a restart is no longer free beside a record that has gone or that a halt has cleared |
 
 ## No door stands in for an address
 

@@ -10,6 +10,7 @@
  * 3. Nothing is confirmed between a halt and a recovery, even if the node was away at first.
  * 4. If the inquiry ends in a halt, no gateway has been told of a commit that the right disks lack.
  * 5. If a vouch ends the inquiry, the two histories are the same up to the fork.
+ * 6. No follower answers a read from a log that lacks what the node has seen, with the exception of 2.
  *
  * -DENTRIES, -DTERMS  bounds
  * -DFLAW  NONE, or one of the rejected rules
@@ -27,6 +28,9 @@
 #define NO_ANSWER   10 /* a time limit or a vouch ends the inquiry with no halt, though no set has answered */
 #define LATE_FORK   11 /* the fork of a vouch's halt is the end of the log, where leaders that asked have left their first entries */
 #define OWN_WITNESS 12 /* a leader goes by its own witness, and not by those of its voters */
+#define OLD_ENTRIES 13 /* a follower takes the entries of a leader that was paused for proof, though no majority has confirmed that leader since */
+#define OWN_DOUBT   14 /* a follower answers a read if its own process has seen a proof */
+#define FOUNDED     15 /* a folder that was only founded is in no doubt */
 
 #define N 2
 #define me _pid
@@ -75,6 +79,9 @@ end:
   :: d_step { LEADS && unproven[me] && !halted && size == image && size < ENTRIES -> size++; log[size] = lineage } /* its first entry */
   :: d_step { LEADS && wentBack && (!unproven[me] || FLAW == EARLY_MARK) -> misled = misled || right[applied[me]] != lineage }
   :: d_step { leads[1 - me] != 0 && leads[1 - me] == term -> leads[me] = 0; unproven[me] = unproven[me] && !logged && FLAW != ANY_LEADER }
+  :: d_step { FLAW == OLD_ENTRIES && keptWitness && me == 1 && term == 0 -> unproven[me] = false }
+  :: d_step { leads[1 - me] != 0 && leads[1 - me] == term && !halted && !unproven[me] && (logged || !unproven[1 - me] || FLAW == OWN_DOUBT) -> /* a read */
+      assert(!REUSED || gaveUp) }
   :: d_step { leads[me] = 0; forget(me); stopped[me] = false; unproven[me] = FLAW != TRUSTS_WITNESS } /* its process restarts */
 
   :: d_step { leads[me] != 0 && step[me] == IDLE && !halted ->
@@ -113,7 +120,7 @@ end:
       :: break
       od;
       skip;
-      d_step { wentBack = true; image = size; lineage++; term = 0; restart(true) }
+      d_step { wentBack = true; image = size; lineage++; term = 0; restart(size > 0 || FLAW != FOUNDED) }
       if :: unproven[0] = false; keptWitness = true :: skip fi }
   :: d_step { halted -> halted = false; everHalted = false; image = NEVER; epoch++; restart(false) } /* an operator vouches */
   od

@@ -135,7 +135,7 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	s, err := server.Start(server.Config{RecordDir: recordDir, Record: record, OutageKeys: outageKeys,
+	s, err := server.Start(server.Config{RecordDir: recordDir, Record: record, RecordEnds: c.NoRecord, OutageKeys: outageKeys,
 		Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err

@@ -191,7 +191,7 @@ func (c *oldCluster) found(from *backup.Backup) {
 	c.Cluster, c.disks, c.bucket = "new", c.disks[:len(c.Doors)], c.newDisk()
 	for i := range c.disks {
 		c.disks[i], c.witnesses[i] = c.newDisk(), c.newDisk()
-		c.check(server.Found("", server.Founding{Cluster: c.Cluster, ID: uint64(i + 1), Members: c.members(), Backup: from, FS: c.disks[i]}))
+		c.check(server.Found("", server.Founding{Cluster: c.Cluster, ID: uint64(i + 1), Members: c.members(), Backup: from, FS: c.disks[i], Witness: c.witnesses[i]}))
 	}
 	c.check(c.startAll())
 }

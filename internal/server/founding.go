@@ -24,8 +24,8 @@ type Founding struct {
 	Genesis *pb.Genesis
 	// Backup, if set, is what the cluster starts with. It has been renewed, and Genesis only adds keys.
 	Backup *backup.Backup
-	// FS, if set, takes the place of the folder, as in Config.
-	FS disk.FS
+	// FS and Witness, if set, are as in Config.
+	FS, Witness disk.FS
 	// Program is as in Node. The cluster begins at the newest version that it supports.
 	Program version.Program
 }
@@ -89,7 +89,7 @@ func (c Founding) writeServer(f *folder) error {
 	}
 	machine.BeginAt(f.program.Newest)
 	snapshot := machine.BeginSnapshot()
-	return consensus.Found(f.fs, c.Members, index, func(w io.Writer) (err error) {
+	return consensus.Found(f.fs, foundings(c.Witness), c.Members, index, func(w io.Writer) (err error) {
 		var chunk []byte
 		for done := false; !done && err == nil; {
 			chunk, done = snapshot.Next(chunk)

@@ -15,7 +15,7 @@ import (
 func TestAFoundingThatWasInterruptedCanBeRunAgain(t *testing.T) {
 	for step, whole := 0, false; !whole; step++ {
 		mem := disk.NewMem(rand.New(rand.NewPCG(uint64(step), 0)))
-		founding := Founding{Cluster: "test", ID: 1, FS: mem, Members: []*pb.Member{{Id: 1, PeerAddr: "127.0.0.1:1", DoorAddr: "127.0.0.1:2"}}}
+		founding := Founding{Cluster: "test", ID: 1, FS: mem, Witness: disk.Dir(t.TempDir()), Members: []*pb.Member{{Id: 1, PeerAddr: "127.0.0.1:1", DoorAddr: "127.0.0.1:2"}}}
 		mem.StopAfter(step)
 		whole = Found("data", founding) == nil
 		mem.Crash()

@@ -35,7 +35,7 @@ func TestAFolderOpensUnderEveryProgramThatKnowsItsVersion(t *testing.T) {
 		return version.Program{Release: release, Oldest: max(newest-1, version.First), Newest: newest}
 	}
 	fs := disk.NewMem(rand.New(rand.NewPCG(1, 0)))
-	founding := Founding{Cluster: "test", ID: 1, Members: []*pb.Member{{Id: 1, PeerAddr: "a:1", DoorAddr: "a:2"}}, FS: fs, Program: program("v2.0.1-rc.1", 4)}
+	founding := Founding{Cluster: "test", ID: 1, Members: []*pb.Member{{Id: 1, PeerAddr: "a:1", DoorAddr: "a:2"}}, FS: fs, Witness: disk.Dir(t.TempDir()), Program: program("v2.0.1-rc.1", 4)}
 	if err := Found("data", founding); err != nil {
 		t.Fatal(err)
 	}

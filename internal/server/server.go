@@ -28,8 +28,10 @@ type Config struct {
 	FS, Witness disk.FS
 	// RecordDir is the server's RecordFolder. If it is empty, Record takes its place, and must exist. Only a cluster for tests may
 	// have neither, since nothing then tells an old data folder from a power cut.
-	RecordDir  string
-	Record     disk.FS
+	RecordDir string
+	Record    disk.FS
+	// RecordEnds says that Record begins empty at each start.
+	RecordEnds bool
 	Limits     replica.Limits
 	OutageKeys replica.OutageKeys
 }
@@ -118,6 +120,7 @@ func Start(c Config) (_ *Server, err error) {
 	undo.addFunc(network.Close)
 	undo.addFunc(network.KeepAgreedTime(files))
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Faults.Record(record),
+		RecordEnds: c.RecordEnds, Foundings: foundings(c.Witness),
 		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits, OutageKeys: c.OutageKeys})
 	if err != nil {
 		return nil, err

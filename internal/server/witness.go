@@ -26,6 +26,16 @@ const (
 	ownerFile = "owner"
 )
 
+// foundings returns where a founding leaves word for the first start. That is not the witness folder, which a founding does not know.
+func foundings(given disk.FS) disk.FS {
+	if given != nil {
+		return given
+	} else if _, err := os.Stat(sharedMemory); err != nil {
+		return disk.Dir(os.TempDir())
+	}
+	return disk.Dir(sharedMemory)
+}
+
 // witness opens the witness folder, for this process alone until undo runs.
 func (c *Config) witness(undo *teardown, justRestored bool) (disk.FS, error) {
 	if c.Witness != nil {

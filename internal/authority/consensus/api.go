@@ -57,6 +57,8 @@ type View struct {
 	// Unwitnessed says that this server leads, and that without the votes of servers which may have gone back it would not.
 	// A late vote can end that.
 	Unwitnessed bool
+	// DoubtedIn is the latest term in which such a leader has given this server a read index, or 0.
+	DoubtedIn uint64
 }
 
 // Serving reports whether the server should be sent queries.
@@ -127,7 +129,11 @@ type Config struct {
 	Witness disk.FS
 	// Record is a lasting folder on another disk than FS, or nil for none. See record.go.
 	Record disk.FS
-	Net    *transport.Network
+	// RecordEnds says that Record begins empty at each start, so that only the witness can speak for the disk.
+	RecordEnds bool
+	// Foundings is the folder in memory that Found was given. The default is Witness.
+	Foundings disk.FS
+	Net       *transport.Network
 	// Blobs copies snapshots.
 	Blobs  *blob.Exchange
 	Clock  clock.Clock

@@ -148,6 +148,9 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindRead:
 		c.serveRead(&m)
 	case KindReadReply:
+		if m.Beat != 0 {
+			c.unwitnessed.doubtedIn = max(c.unwitnessed.doubtedIn, m.Term)
+		}
 		c.step(m.toRaft())
 	case KindHello:
 		c.noteAddresses(m.Members)
@@ -229,7 +232,7 @@ func (c *Core) send(m Message) {
 		place := c.handover.places[c.id]
 		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(place.OldDoors)<<32|uint64(place.Doors)
 	}
-	if m.Kind == KindVoteReply && c.unwitnessed.self {
+	if m.Kind == KindVoteReply && c.unwitnessed.self || m.Kind == KindReadReply && c.unwitnessed.restsOnMarks(c) {
 		m.Beat = 1
 	}
 	if !c.sure() {

@@ -23,12 +23,14 @@ type Disk struct {
 	// version returns the cluster's.
 	version func() uint8
 
-	// writing keeps an erasure of the record out of a Write, and guards the next three.
+	// writing keeps an erasure of the record out of a Write, and guards what follows.
 	writing sync.Mutex
 	// last is the log as the record last had to learn of it in this run, or nil.
 	last *witnessRecord
 	// redone stands for the record's slots once the log has all that they had at the start, and is otherwise nil.
 	redone *witnessRecord
+	// recordLasts says that the next start should find the record, and recordNoted that the witness says whether that is so.
+	recordLasts, recordNoted bool
 	// cramped says that the last write did not fit the disk.
 	cramped bool
 
@@ -97,7 +99,7 @@ func (d *Disk) Write(w *Write) error {
 	if err := d.acked.finish(p, d.last); err != nil {
 		return err
 	}
-	w.recordErr = p.membersErr
+	w.recordErr, d.recordNoted = p.membersErr, d.recordNoted || d.witness.noteRecord(d.recordLasts)
 	return nil
 }
 

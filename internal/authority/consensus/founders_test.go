@@ -10,7 +10,7 @@ func TestRemedyKeepsTheFounderThatLedAlone(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	alone, other := w.servers[1], w.newServer()
 	w.configure(alone, other)
-	w.must(Found(other.fs, w.seeds, 1, other.save))
+	w.must(Found(other.fs, other.witness, w.seeds, 1, other.save))
 	other.start()
 	for from, to := range map[*server]*server{alone: other, other: alone} {
 		hello := from.core.foundingInfo().hello(to.id)
@@ -24,7 +24,7 @@ func TestLoneFounderStopsLeadingOnceItMeetsAnother(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	alone, other := w.servers[1], w.newServer()
 	w.configure(alone, other)
-	w.must(Found(other.fs, w.seeds, 1, other.save))
+	w.must(Found(other.fs, other.witness, w.seeds, 1, other.save))
 	greet := func() {
 		other.start()
 		hello := other.core.foundingInfo().hello(alone.id)

@@ -86,7 +86,7 @@ func (w *witness) keepIncarnations(l incarnations) error {
 
 // DiscardWitness removes what a witness's folder says, so that the next run is unsure and a new incarnation.
 func DiscardWitness(folder disk.FS) error {
-	for _, name := range []string{witnessName, incarnationsFile} {
+	for _, name := range []string{witnessName, incarnationsFile, recordedName} {
 		if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -33,6 +33,7 @@ const (
 	KindTimeoutNow
 	// KindRead and its reply name the request by Echo and Round. LogTerm, unless it is zero, is the asker's term.
 	KindRead
+	// KindReadReply has the mark in Beat too, if the leader has needed a marked vote.
 	KindReadReply
 )
 

@@ -79,7 +79,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
-		ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record, Nonce: rand.Uint64() | 1,
+		ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record, RecordEnds: cfg.RecordEnds, Foundings: cfg.Foundings, Nonce: rand.Uint64() | 1,
 		Proposer: cfg.App, Logger: cfg.Logger, Limits: cfg.Limits, Version: cfg.Net.Versions().Current,
 	})
 	if err != nil {

@@ -72,7 +72,7 @@ func newCluster(t testing.TB, size int, limits Limits) *cluster {
 		c.seeds = append(c.seeds, c.newHost().member)
 	}
 	for _, h := range c.hosts {
-		c.must(Found(disk.Dir(h.dir), c.seeds, 1, func(w io.Writer) error { return binary.Write(w, le, uint32(0)) }))
+		c.must(Found(disk.Dir(h.dir), nil, c.seeds, 1, func(w io.Writer) error { return binary.Write(w, le, uint32(0)) }))
 		h.start()
 	}
 	return c
@@ -395,7 +395,7 @@ func TestNodeVouch(t *testing.T) {
 func TestFoundRefusesBadInput(t *testing.T) {
 	dir := disk.Dir(t.TempDir())
 	found := func(index uint64, members ...*pb.Member) error {
-		return Found(dir, members, index, func(io.Writer) error { return nil })
+		return Found(dir, nil, members, index, func(io.Writer) error { return nil })
 	}
 	for i, err := range []error{found(1), found(0, member(1)), found(1, member(0)), found(1, member(1), member(1))} {
 		if err == nil {

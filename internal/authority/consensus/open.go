@@ -20,8 +20,8 @@ import (
 )
 
 // Found writes a new cluster's first snapshot, at an index of at least 1, into an empty folder.
-// Every founding member needs the same members, index and state.
-func Found(fs disk.FS, members []*pb.Member, index uint64, state func(io.Writer) error) (err error) {
+// Every founding member needs the same members, index and state. With foundings, which is as in Config, the first leader need not ask other nodes.
+func Found(fs, foundings disk.FS, members []*pb.Member, index uint64, state func(io.Writer) error) (err error) {
 	for _, m := range members {
 		if err := checkMember(m); err != nil {
 			return err
@@ -43,7 +43,11 @@ func Found(fs disk.FS, members []*pb.Member, index uint64, state func(io.Writer)
 	if err := l.SaveSnapshot(wal.Snapshot{Index: index, Term: 1, Meta: meta}, state); err != nil {
 		return err
 	}
-	return l.Reset(wal.State{Term: 1, Commit: index, Founding: rand.Uint64() | 1<<63}, index, 1)
+	founding := rand.Uint64() | 1<<63
+	if err = l.Reset(wal.State{Term: 1, Commit: index, Founding: founding}, index, 1); err == nil && foundings != nil {
+		_ = touch(foundings, foundingWitness(founding)) // or else the first leader asks for longer than it must
+	}
+	return err
 }
 
 // CoreConfig is what Open needs. The fields that Config has too mean the same.
@@ -52,6 +56,8 @@ type CoreConfig struct {
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
 	Record      disk.FS
+	RecordEnds  bool
+	Foundings   disk.FS
 	// Version returns the cluster's version, which decides what the record takes.
 	Version func() uint8
 	// Nonce is a random number, new for each start and not zero.
@@ -79,10 +85,10 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, w.file.Close())
 	}
-	d := &Disk{log: l, witness: w, version: cfg.Version}
+	d := &Disk{log: l, witness: w, version: cfg.Version, recordLasts: cfg.Record != nil && !cfg.RecordEnds}
 	d.acked.keepIn(cfg.Record)
 	c := newCore(cfg)
-	if err = c.start(d, record); err != nil {
+	if err = c.start(d, record, cfg); err != nil {
 		return nil, nil, errors.Join(err, d.Close())
 	}
 	c.earlier.open(c, d)
@@ -101,7 +107,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 }
 
 // start gathers the evidence about the disk, and starts Raft as the verdict says.
-func (c *Core) start(d *Disk, witnessed *witnessRecord) error {
+func (c *Core) start(d *Disk, witnessed *witnessRecord, cfg CoreConfig) error {
 	w := d.witness
 	recorded, err := d.readRecorded(witnessed)
 	if err != nil {
@@ -111,6 +117,8 @@ func (c *Core) start(d *Disk, witnessed *witnessRecord) error {
 	}
 	known, unread := w.readIncarnations(c.id, c.nonce, d.log.Mark(), c.writer.savedRoster)
 	e := evidence{epochs: c.history.chain(), mark: d.log.Mark(), state: c.state, log: &c.log, witness: witnessed, lead: w.lead(), superseded: known.superseded, record: recorded}
+	e.hadRecord = mayExist(w.fs, recordedName)
+	e.firstStart = e.onlyFounded() && cmp.Or(cfg.Foundings, cfg.Witness).Remove(foundingWitness(c.state.Founding)) == nil
 	v := e.judge()
 	if err := cmp.Or(w.follow(v, witnessed, describe(d.log, c.writer.savedHistory)), v.refusal, unread); err != nil {
 		return err
@@ -121,7 +129,7 @@ func (c *Core) start(d *Disk, witnessed *witnessRecord) error {
 	c.trust.forgetAcceptedLoss(c)
 	d.log.BeginRun(c.nonce)
 	c.writer.next.records = v.trusted && recorded.kept
-	c.unwitnessed = unwitnessed{self: Unwitnessed(w.fs), founded: e.onlyFounded(), note: w.noteUnwitnessed}
+	c.unwitnessed = unwitnessed{self: Unwitnessed(w.fs)}
 	c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
 	c.record = record{kept: recorded.kept, members: recorded.members, unkept: map[string]error{}}
 	c.noteAddresses(recorded.members.GetMembers())

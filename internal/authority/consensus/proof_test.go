@@ -127,7 +127,7 @@ func TestWitnessRevealsADiskThatWasOnlyFounded(t *testing.T) {
 	refound := func() {
 		s.kill()
 		s.wipe()
-		w.must(Found(s.fs, w.seeds, 1, (&server{}).save))
+		w.must(Found(s.fs, s.witness, w.seeds, 1, (&server{}).save))
 		w.history, w.leaders, w.committed = map[uint64]uint32{1: 0}, map[uint64]uint64{}, 0
 	}
 	refound() // the witness of an earlier cluster does not count

@@ -138,7 +138,8 @@ func (r *record) problem() string {
 	}
 	switch {
 	case r.holdsUp():
-		return fmt.Sprintf("it cannot write its record, and acknowledges nothing until it can: %v: mend that disk, or restart the server with another record_dir and delete the old record, which holds events",
+		return fmt.Sprintf("it cannot write its record, and acknowledges nothing until it can: %v: mend that disk, or restart the server with another record_dir and delete the old record, which holds events. "+
+			"With a new record it needs the other servers or else a vouch",
 			r.unkept[logProgress])
 	case failure == nil:
 		return ""

@@ -27,7 +27,7 @@ const (
 	// wholeRecord sorts first among the parts that fail, since it is the cause of the others.
 	wholeRecord  = ""
 	logProgress  = "the log's progress"
-	recordRemedy = "bring the folder back, or restart the server to begin a new record"
+	recordRemedy = "bring the folder back, or restart the server to begin a new record, for which it needs the other servers or else a vouch"
 )
 
 // Keep calls save, in a goroutine of its own, whenever due rings. While that fails or hangs, the status says so, and

@@ -83,6 +83,42 @@ func TestAnOlderWitnessHidesNoRecord(t *testing.T) {
 	}
 }
 
+func TestAnOlderWitnessExcusesNoMissingRecord(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := recordingWorld(t, size)
+		each(w.all(), (*server).kill)
+		old, witnesses := w.images(), map[*server]*disk.Mem{}
+		each(w.all(), func(s *server) { witnesses[s], s.witness = s.witness, disk.NewMem(w.rand) }, (*server).start)
+		w.settle()
+		each(w.all(), (*server).kill, old, func(s *server) { s.witness, s.record = witnesses[s], disk.NewMem(w.rand) }, (*server).start)
+		w.expectNoLeader(3 * time.Second)
+		w.servers[1].expectProblem("its record is gone")
+	}
+}
+
+func TestServersBeginNewRecordsOneAtATime(t *testing.T) {
+	w := recordingWorld(t, 3)
+	for _, s := range w.all() {
+		s.kill()
+		s.record = disk.NewMem(w.rand)
+		s.start()
+		w.settle()
+	}
+}
+
+func TestARecordThatEndsWithItsProcessIsNotMissed(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	s := w.leader()
+	s.kill()
+	for start := range uint64(3) {
+		c, d, err := Open(CoreConfig{ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Record: disk.NewMem(w.rand), RecordEnds: true, Nonce: 1 + start, Proposer: s})
+		if w.must(err); !c.sure() {
+			t.Fatalf("start %d is unsure: %s", start, c.trust.doubt)
+		}
+		w.must(errors.Join(d.Write(&Write{records: true, witnessed: true}), d.Close()))
+	}
+}
+
 func TestAnOlderWitnessExcusesNoGarbledRecord(t *testing.T) {
 	w := recordingWorld(t, 1)
 	s := w.leader()
@@ -200,7 +236,7 @@ func TestARecordFromAfterARecoveryStillShowsALoss(t *testing.T) {
 func (s *server) foundAgain() {
 	s.wipe()
 	s.digest = 0
-	s.w.must(Found(s.fs, s.w.seeds, 1, s.save))
+	s.w.must(Found(s.fs, s.witness, s.w.seeds, 1, s.save))
 }
 
 func TestServersThatAreFoundedAgainDoNotPassForTheCluster(t *testing.T) {

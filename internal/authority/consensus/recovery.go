@@ -239,7 +239,6 @@ func (s *recovery) decide(c *Core) {
 		for _, r := range reports { // a merge does not depend on the order
 			c.history.mark(c, r.History.GetVouched())
 		}
-		c.unwitnessed.noteRecovery(c)
 		c.trust.begin(c, "nobody leads, every voter has answered, and none has a fresher log")
 	}
 }

@@ -15,9 +15,10 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
-		ServesFrom: c.history.servesFrom(), Left: c.strangers.ahead != 0, Unwitnessed: c.unwitnessed.restsOnMarks(c), Unreadable: c.repair.unreadable(c),
-		Behind: c.behind() || c.stalled(),
-		Slow:   c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
+		ServesFrom: c.history.servesFrom(), Left: c.strangers.ahead != 0, Unwitnessed: c.unwitnessed.restsOnMarks(c), DoubtedIn: c.unwitnessed.doubtedIn,
+		Unreadable: c.repair.unreadable(c),
+		Behind:     c.behind() || c.stalled(),
+		Slow:       c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(), Latest: c.latestMembers(),
 		SlowItself: c.speed.rating.Slow && c.speed.lateItself,
 	}
@@ -31,7 +32,8 @@ func (c *Core) publishView() {
 	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure || v.ServesFrom != old.ServesFrom || v.Left != old.Left ||
-		v.Lagging != old.Lagging || v.Slow != old.Slow || v.SlowItself != old.SlowItself || v.Behind != old.Behind || v.Unwitnessed != old.Unwitnessed || v.Unreadable != old.Unreadable ||
+		v.Lagging != old.Lagging || v.Slow != old.Slow || v.SlowItself != old.SlowItself || v.Behind != old.Behind || v.Unwitnessed != old.Unwitnessed || v.DoubtedIn != old.DoubtedIn ||
+		v.Unreadable != old.Unreadable ||
 		!slices.Equal(v.Members, old.Members) || !slices.Equal(v.Latest, old.Latest) {
 		c.view = v
 		c.proposer.Changed(v)

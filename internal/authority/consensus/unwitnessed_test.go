@@ -43,3 +43,30 @@ func TestVotesWithNoMarkElectALeaderThatAsksNobody(t *testing.T) {
 		t.Error("a late vote does not end the doubt")
 	}
 }
+
+func TestOnlyTheFirstStartOfAFoundedFolderIsUnmarked(t *testing.T) {
+	w := foundWorld(t, 3, 1)
+	founded := w.images()
+	w.settle()
+	if w.leader().core.View().Unwitnessed {
+		t.Error("a new cluster's leader is in doubt")
+	}
+	w.blackout()
+	w.giveUpHistory(1)
+	clear(w.leaders)
+	each(w.all(), founded, (*server).start)
+	if w.settle(); !w.leader().core.View().Unwitnessed {
+		t.Error("images of the founding elect a leader that asks nobody")
+	}
+}
+
+func TestAFoundingImageThatALeaderCatchesUpMarksItsVotes(t *testing.T) {
+	w := foundWorld(t, 3, 1)
+	founded := w.images()
+	w.settle()
+	s := w.followers()[0]
+	each([]*server{s}, (*server).losePower, founded, (*server).start)
+	if w.settle(); !s.core.unwitnessed.self || !Unwitnessed(s.witness) {
+		t.Error("it has no mark")
+	}
+}

@@ -23,6 +23,10 @@ type evidence struct {
 	// The witness is in memory, so no image takes it back, but a reboot takes it away. It is nil if it is gone or garbled.
 	// It is old if the server has since run with another, which only the record can show.
 	witness *witnessRecord
+	// hadRecord says that the witness was last written beside a record that lasts. Earlier releases do not say so.
+	hadRecord bool
+	// firstStart says that the witness of the folder's founding was still there, so that no copy of the folder has run on this machine.
+	firstStart bool
 	// lead is the last commit that the server made as the leader, or zero.
 	lead position
 	// superseded says that another machine has run as this server since this one was last sure.
@@ -101,13 +105,15 @@ func (e evidence) judge() verdict {
 func (e evidence) onlyFounded() bool { return e.mark.Run == 0 && e.mark.Writes > 0 }
 
 // recordKnowsMore reports whether the server may have gone on without its witness. Within one run the witness is written first,
-// and so has the last word: a write that only the record has was never acknowledged.
+// and so has the last word: a write that only the record has was never acknowledged. A record that has gone may have known anything.
 func (e evidence) recordKnowsMore() bool {
 	w, r := e.witness, e.record
 	switch a := r.acked; {
 	case a == nil:
-		return r.damaged || r.members.GetIndex() > max(w.last.index, e.log.last().index)
-	case a.Run == w.Run, a.Run == 0, a.epoch.isLeftBy(e.epochs):
+		return r.damaged || r.kept && e.hadRecord && r.unread() == nil || r.members.GetIndex() > max(w.last.index, e.log.last().index)
+	case a.Run == 0: // a halt has cleared it, and the witness of that time
+		return true
+	case a.Run == w.Run, a.epoch.isLeftBy(e.epochs):
 		return false
 	default:
 		return r.damaged || a.term > w.term || a.last.fresherThan(w.last) || a.commit.index > w.commit.index
@@ -138,7 +144,7 @@ func (v *verdict) weighWitness(e evidence) {
 	}
 	w := e.witness
 	if w == nil {
-		v.witness, v.unwitnessed = forgetWitness, !e.onlyFounded()
+		v.witness, v.unwitnessed = forgetWitness, !e.firstStart
 		return
 	}
 	if w.Run == e.mark.Run {
@@ -181,6 +187,8 @@ func (v *verdict) weighRecord(e evidence) {
 	v.unrecorded = (r.acked == nil || r.damaged) && !v.state.Lost && last.term > foundingTerm
 	if v.unrecorded && r.damaged {
 		v.doubt = "its record is damaged, and no witness is known to be current"
+	} else if v.unrecorded && e.witness != nil {
+		v.doubt = "its record is gone, and only that could show that its witness is current"
 	} else if v.unrecorded {
 		v.doubt = "its witness and its record are both gone, as on a new machine with a copy of the data folder"
 	}

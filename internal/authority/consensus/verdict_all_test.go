@@ -62,7 +62,7 @@ func allPieces() (folders, witnesses, records []piece) {
 	}
 	for i, at := range life {
 		folder := func(e *evidence) { e.mark, e.state, e.log = at.Mark, wal.State{Term: at.term, Founding: 5}, logAt(i) }
-		witness := func(e *evidence) { e.witness = witnessAt(i) }
+		witness := func(e *evidence) { e.witness, e.hadRecord = witnessAt(i), true }
 		record := func(e *evidence) {
 			e.record = recorded{kept: true, members: &pb.Membership{Index: 1}, acked: witnessAt(i)}
 		}
@@ -132,10 +132,11 @@ func rulesOfJudging(e evidence, folder, witness, record piece) map[string]bool {
 		"its floor is the highest commit that anything knows":     !lacksEntries || v.state.FloorIndex >= acked.commit.index,
 		"only all that was acknowledged ends a loss":              v.witnessed == extent{} || v.witnessed.last.index >= acked.last.index,
 		"no old witness shows that an entry was not acknowledged": v.lastAcked == position{} || v.lastAcked.index >= acked.last.index,
-		"a server with no current witness has others asked":       v.unwitnessed || folder.name == "founded" || witness.knows >= 0 && !witnessIsBehind,
+		"a server with no current witness has others asked":       v.unwitnessed || witness.knows >= 0 && !witnessIsBehind && record.knows >= 0,
 		"with no witness, a missing or damaged record is a loss":  lost || witness.knows >= 0 || wholeRecord || folder.name == "founded",
+		"no witness excuses a missing record":                     lost || record.name != "missing" || folder.name == "founded",
 		"no loss is saved for the right disk":                     !v.state.Lost || lacksEntries || !wholeFolder,
 		"the right disk and a whole record need no vouch":         !lost || lacksEntries || !wholeFolder || !wholeRecord,
-		"a restart is free": v.trusted || !restart || record.name == "damaged",
+		"a restart is free":                                       v.trusted || !restart || record.name == "damaged" || record.knows < 0,
 	}
 }

@@ -32,6 +32,7 @@ func TestJudgingADisk(t *testing.T) {
 		oldDisk     = func(e *evidence) { e.mark.Writes, e.log = 15, &logView{base: position{8, 3}} }
 		emptyDisk   = func(e *evidence) { e.mark, e.state, e.log = wal.Mark{}, wal.State{}, &logView{} }
 		onlyFounded = func(e *evidence) { e.mark, e.log = wal.Mark{Writes: 1}, &logView{base: position{1, 1}} }
+		firstStart  = func(e *evidence) { e.firstStart = true }
 		oneWrite    = func(e *evidence) { e.mark.Writes-- } // which had no entry
 		cloned      = func(e *evidence) { e.superseded = true }
 		grown       = func(e *evidence) { e.record.members.Index = 12 }
@@ -54,7 +55,9 @@ func TestJudgingADisk(t *testing.T) {
 		{"a restart", nil, "", outcome{witness: renewWitness}},
 		{"a write that nobody was told of", []change{func(e *evidence) { e.mark.Writes++ }}, "", outcome{witness: renewWitness}},
 		{"a run that told nobody", []change{func(e *evidence) { e.mark, e.witness.next = wal.Mark{Run: 8, Writes: 1}, 8 }}, "", outcome{witness: renewWitness}},
-		{"the witness needs no record", []change{noRecord}, "", outcome{witness: renewWitness}},
+		{"a witness that had no record needs none", []change{noRecord}, "", outcome{witness: renewWitness}},
+		{"one whose record has gone may be old", []change{noRecord, func(e *evidence) { e.hadRecord = true }}, "its record is gone",
+			outcome{unrecorded: true, unwitnessed: true, floor: 9, witness: forgetWitness}},
 		{"it excuses no unread one", []change{noMembers, noAcked}, refused, outcome{witness: renewWitness}},
 		{"a record from before a recovery", []change{func(e *evidence) {
 			e.record.acked.Run, e.record.acked.commit.index = 6, 12
@@ -89,10 +92,11 @@ func TestJudgingADisk(t *testing.T) {
 		{"members that cannot be read", []change{reboot, noMembers}, refused, outcome{unwitnessed: true, witness: forgetWitness}},
 		{"a record that cannot be read", []change{reboot, noAcked}, refused, outcome{unwitnessed: true, witness: forgetWitness}},
 
-		{"a founder's first start", []change{reboot, noRecord, onlyFounded}, "it has not run since", outcome{witness: forgetWitness}},
-		{"an earlier cluster's witness", []change{noRecord, onlyFounded, func(e *evidence) { e.state.Founding++ }}, "it has not run since", outcome{witness: forgetWitness}},
+		{"a founder's first start", []change{reboot, noRecord, onlyFounded, firstStart}, "it has not run since", outcome{witness: forgetWitness}},
+		{"a founded folder that may be an image", []change{reboot, noRecord, onlyFounded}, "it has not run since", outcome{unwitnessed: true, witness: forgetWitness}},
+		{"an earlier cluster's witness", []change{noRecord, onlyFounded, firstStart, func(e *evidence) { e.state.Founding++ }}, "it has not run since", outcome{witness: forgetWitness}},
 		{"an image from the founding", []change{noRecord, onlyFounded}, "it has lost writes", outcome{lost: true, floor: 9}},
-		{"a second founding", []change{reboot, onlyFounded}, "it has only been founded", outcome{lost: true, floor: 9, witness: forgetWitness}},
+		{"a second founding", []change{reboot, onlyFounded}, "it has only been founded", outcome{lost: true, unwitnessed: true, floor: 9, witness: forgetWitness}},
 	} {
 		e := soundEvidence()
 		for _, change := range row.changes {

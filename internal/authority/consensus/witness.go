@@ -195,6 +195,17 @@ func (w *witness) lead() position {
 	return position{le.Uint64(b[:]), le.Uint64(b[8:])}
 }
 
+// recordedName is an empty file beside the witness, which says that the server has a record. Only that can show that the witness is old.
+const recordedName = "recorded"
+
+// noteRecord reports whether it has succeeded.
+func (w *witness) noteRecord(lasts bool) bool {
+	if lasts {
+		return touch(w.fs, recordedName) == nil
+	}
+	return !mayExist(w.fs, recordedName) || w.fs.Remove(recordedName) == nil
+}
+
 // forget leaves the next run unsure.
 func (w *witness) forget() error { return w.write(make([]byte, witnessSize), 0) }
 

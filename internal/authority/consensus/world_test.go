@@ -124,7 +124,7 @@ func foundWorld(t *testing.T, size int, seed uint64) *world {
 	}
 	for range size {
 		s := w.newServer()
-		w.must(Found(s.fs, w.seeds, 1, s.save))
+		w.must(Found(s.fs, s.witness, w.seeds, 1, s.save))
 		s.start()
 	}
 	return w

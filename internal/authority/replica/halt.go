@@ -55,7 +55,7 @@ func (r *Replica) giveUpInquiry() error {
 func (r *Replica) noteVotes(old, v consensus.View) {
 	r.inquiry.votersUnwitnessed.Store(v.Unwitnessed)
 	if v.Unwitnessed && (!old.Leading || old.Term != v.Term) {
-		r.inquiry.reopen()
+		r.inquiry.reopen(v.Term)
 		r.doors.dropGateways() // each says only in its hello what it has seen
 	}
 }
@@ -68,6 +68,7 @@ func (r *Replica) followProofs() {
 		case <-r.ctx.Done():
 			return
 		}
+		r.applied.Fire()
 		r.announce()
 		r.controller.SendLedgers()
 		r.node.Proven()
@@ -85,18 +86,36 @@ func (r *Replica) readBarrier(ctx context.Context) error {
 func (r *Replica) waitProven(ctx context.Context) error {
 	q := &r.inquiry
 	return r.waitUntil(ctx, "cannot tell that the servers' log has every commit: see `driftproof status`", func() bool {
-		return !q.unproven.Load() && q.haltedIn.Load() != r.raft.Load().Term && r.machine.Halted() == nil
+		s := r.raft.Load()
+		return !q.unproven.Load() && q.servedIn.Load() >= s.DoubtedIn && q.haltedIn.Load() != s.Term && r.machine.Halted() == nil
 	})
 }
 
 // noteInquired takes an entry that has been applied. One with data shows that its leader's inquiry has ended, which the mere election does not.
 // Nor does a command of the leader's own, since one comes just before a halt.
 func (r *Replica) noteInquired(e consensus.Entry) {
-	if q := &r.inquiry; q.unproven.Load() && len(e.Data) > 0 {
-		parsed, err := wire.ParseEntry(e.Data)
-		own := err != nil || parsed.Kind == wire.KindCommands && parsed.Link == commit.OwnLink
-		if s := r.raft.Load(); !own && s.Leader != 0 && e.Term == s.Term && !r.commits.Proposed(e.Term) {
-			q.prove()
+	q := &r.inquiry
+	if e.Term > q.servedIn.Load() && len(e.Data) > 0 {
+		if parsed, err := wire.ParseEntry(e.Data); err == nil && (parsed.Kind != wire.KindCommands || parsed.Link != commit.OwnLink) {
+			q.servedIn.Store(e.Term)
+		}
+	}
+	q.seekProof()
+}
+
+// takeLeadersProofs ends a follower's doubt. Its leader must have ended its inquiry, and must have been confirmed by a majority since
+// this server started. Entries alone show only the first: a leader that was paused still sends those of before its pause.
+func (r *Replica) takeLeadersProofs() {
+	for q := &r.inquiry; ; {
+		select {
+		case <-q.provable:
+		case <-r.ctx.Done():
+			return
+		}
+		if s := r.raft.Load(); q.unproven.Load() && s.Sure && s.Leader != 0 && !s.Leading && q.servedIn.Load() == s.Term {
+			if _, err := r.node.ReadIndex(s.Ctx); err == nil && s.Ctx.Err() == nil {
+				q.takeProof(s.Term)
+			}
 		}
 	}
 }

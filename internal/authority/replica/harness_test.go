@@ -169,14 +169,15 @@ func startAs(t *testing.T, program version.Program, at uint8, size uint64, found
 	machine := state.New(&pb.Genesis{DriftPpm: 100_000, Keys: keys})
 	machine.BeginAt(at)
 	snapshot := machine.BeginSnapshot()
-	must(0, consensus.Found(fs, founders, state.Origin, func(w io.Writer) (err error) {
+	witness := disk.Dir(t.TempDir())
+	must(0, consensus.Found(fs, witness, founders, state.Origin, func(w io.Writer) (err error) {
 		_, err = (&Replica{ctx: ctx}).stream(snapshot, w)
 		return err
 	}))
 	clk, logger := steppedClock{ahead: &r.wallAhead, forApply: &r.forApply}, slog.New(slog.DiscardHandler)
 	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self", Versions: version.NewTracker(program, at, nil)})
 	t.Cleanup(network.Close)
-	r.Replica = must(Start(Config{Cluster: "test", ID: 1, Seeds: members, FS: fs, Witness: disk.Dir(t.TempDir()), Net: network, Clock: clk, Logger: logger,
+	r.Replica = must(Start(Config{Cluster: "test", ID: 1, Seeds: members, FS: fs, Witness: witness, Net: network, Clock: clk, Logger: logger,
 		wrap: func(h storage.Host) storage.Host { return bentHost{h, r} }}))
 	t.Cleanup(func() { must(0, r.Stop()) })
 	r.door = door.Start(door.Config{Cluster: "test", Server: 1, Seeds: members, Net: network, Clock: clk, Logger: logger})

@@ -57,6 +57,9 @@ type inquiry struct {
 	// by servers that may have gone back. When that ends, proven rings.
 	unproven atomic.Bool
 	proven   wake.Bell
+	// servedIn is the latest term whose leader is known to have ended its inquiry. provable rings when a follower may take that for a proof.
+	servedIn atomic.Uint64
+	provable wake.Bell
 	// unwitnessed says that the server has also been without its witness since the log was last proven.
 	unwitnessed atomic.Bool
 	// votersUnwitnessed is consensus.View.Unwitnessed.
@@ -72,6 +75,7 @@ type inquiry struct {
 	// mu guards the rest, which says how long this server has asked as the leader.
 	mu             sync.Mutex
 	term, raisedIn uint64
+	reopenedIn     uint64
 	at             clock.Instant
 	inTerm, inAll  time.Duration
 }
@@ -139,11 +143,26 @@ func (q *inquiry) atLeast(d time.Duration) time.Duration {
 }
 
 // reopen begins an inquiry, unless one is unfinished.
-func (q *inquiry) reopen() {
+func (q *inquiry) reopen(term uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.unproven.CompareAndSwap(false, true) {
+	if q.reopenedIn = term; q.unproven.CompareAndSwap(false, true) {
 		q.inAll, q.inTerm = 0, 0
+	}
+}
+
+func (q *inquiry) seekProof() {
+	if q.unproven.Load() {
+		q.provable.Ring()
+	}
+}
+
+// takeProof takes that of another server, which led in a term.
+func (q *inquiry) takeProof(term uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if term > q.reopenedIn {
+		q.prove()
 	}
 }
 

@@ -33,6 +33,7 @@ func (a app) Changed(v consensus.View) {
 		a.raft.Store(a.newRaftView(v))
 		old.End()
 	}
+	a.inquiry.seekProof()
 	a.announce()
 	a.controller.Wake()
 }

@@ -41,12 +41,15 @@ type Config struct {
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
 	Record      disk.FS
-	Net         *transport.Network
-	Clock       clock.Clock
-	Logger      *slog.Logger
-	Storage     storage.Options
-	Limits      Limits
-	OutageKeys  OutageKeys
+	// RecordEnds and Foundings are as in consensus.Config.
+	RecordEnds bool
+	Foundings  disk.FS
+	Net        *transport.Network
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Storage    storage.Options
+	Limits     Limits
+	OutageKeys OutageKeys
 
 	wrap func(storage.Host) storage.Host // lets a test come between the replica and its storage nodes
 }
@@ -136,7 +139,7 @@ func Start(cfg Config) (*Replica, error) {
 		r.fail(err)
 		return nil, err
 	}
-	r.inquiry.proven = wake.NewBell()
+	r.inquiry.proven, r.inquiry.provable = wake.NewBell(), wake.NewBell()
 	r.inquiry.unproven.Store(true)
 
 	var err error
@@ -156,6 +159,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record,
+		RecordEnds: cfg.RecordEnds, Foundings: cfg.Foundings,
 		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log,
 		WantSnapshot: func() { r.space.freeLog.Store(true) }})
 	if err != nil {
@@ -193,6 +197,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
 	r.memory.keep(&r.cfg, r.node)
 	r.tasks.Go(r.followProofs)
+	r.tasks.Go(r.takeLeadersProofs)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.keepBars()

@@ -102,7 +102,7 @@ func (w *world) found(id string, servers, gateways int, from *restoring) *cluste
 	}
 	for _, n := range c.nodes {
 		found := server.Found
-		if founding.ID, founding.FS = n.id, n.data.Mem; n.isStorage() {
+		if founding.ID, founding.FS, founding.Witness = n.id, n.data.Mem, n.witness.Mem; n.isStorage() {
 			found = server.FoundStorage
 		}
 		if w.must(found(n.name, founding), "founding"); from != nil && from.deferred != nil {

@@ -353,3 +353,54 @@ func TestTheStatusIsDownWhileTheLeaderWaitsForASet(t *testing.T) {
 		w.assert(health == driftproof.Down, "the cluster serves nothing, and is %v", health)
 	})
 }
+
+// One server is paused while the others commit. They go back to images from before that, and only a set that boots late knows.
+func tellOfAPausedServer(t *testing.T, leads bool, then func(w *world, paused *node)) {
+	tellWith(t, func(s *setup) { s.Servers = 3 }, func(w *world, d dice) {
+		late := aLateSet(w, d)
+		paused, servers := w.leader(), w.cluster.serversNow()
+		if !leads {
+			paused = servers[paused.id%3]
+		}
+		others := slices.DeleteFunc(slices.Clone(servers), func(n *node) bool { return n == paused })
+		var putBack func()
+		if leads { // it has entries to send them
+			putBack = w.imageOf(others, true)
+			w.sleep(time.Second)
+		}
+		p := paused.process
+		w.locked(func() { p.pauses++ })
+		for _, n := range others { // nothing that they send may wait for it
+			w.locked(func() { n.kill(false) })
+		}
+		rejoin := cutFromServers(w, paused)
+		w.sleep(5 * time.Second)
+		if !leads { // one of them wins the election
+			putBack = w.imageOf(others, true)
+		}
+		w.must(w.cluster.connectTo(others[0]).Admin().PutPool(context.Background(), driftproof.Pool{Name: "lost", Shards: 1}), "making a pool")
+		w.sleep(3 * time.Second)
+		end := late()
+		w.locked(putBack)
+		rejoin()
+		w.sleep(2 * time.Second)
+		w.locked(func() { p.pauses--; p.resumed.Broadcast() })
+		w.sleep(4 * time.Second)
+		then(w, paused)
+		end()
+		w.awaitStatus(halted)
+	})
+}
+
+func TestAPausedLeadersEntriesProveNothing(t *testing.T) {
+	tellOfAPausedServer(t, true, func(w *world, _ *node) { w.expectNoCommit() })
+}
+
+func TestAPausedFollowerAnswersNoReadDuringTheInquiry(t *testing.T) {
+	tellOfAPausedServer(t, false, func(w *world, paused *node) {
+		go func() {
+			pools, err := w.cluster.connectTo(paused).Admin().Pools(context.Background())
+			w.assert(err != nil, "the old disks gave the pools %v", pools)
+		}()
+	})
+}

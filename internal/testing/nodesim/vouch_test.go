@@ -91,7 +91,9 @@ func TestARecoveryHeedsTheRecordOfAServerWithNoData(t *testing.T) {
 				n.data = newDrive(n.dice)
 				err = errors.Join(err, disk.Replace(n.witness, "recovery", func(to io.Writer) error { _, err := to.Write(earlier); return err }))
 			}
-			s[2].record, s[4].record = newDrive(s[2].dice), newDrive(s[4].dice) // so that only one record knows the lease, and its server gets no vouch
+			for _, n := range []*node{s[2], s[4]} { // so that only one record knows the lease, and its server gets no vouch
+				err = errors.Join(err, n.record.Remove("recovery"))
+			}
 			for _, n := range s {
 				n.keptDown = false
 			}

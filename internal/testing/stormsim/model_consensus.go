@@ -50,7 +50,7 @@ func (w *world) newServer(id uint64, members []*pb.Member, on *machine) (*server
 	random := rand.New(rand.NewPCG(w.rand.Uint64(), id))
 	fs, first := disk.NewMem(random), state.New(&pb.Genesis{})
 	first.BeginAt(version.Newest)
-	if err := consensus.Found(fs, members, state.Origin, writerOf(first.BeginSnapshot())); err != nil {
+	if err := consensus.Found(fs, nil, members, state.Origin, writerOf(first.BeginSnapshot())); err != nil {
 		return nil, err
 	}
 	var err error

@@ -46,7 +46,7 @@ cp -r /root/docker/server-1 /etc/driftproof
 install -d -o 65532 -m 700 /var/lib/driftproof /var/lib/driftproof-record /run/driftproof && chown -R 65532 /etc/driftproof
 mounts=(-v /etc/driftproof:/etc/driftproof:ro -v /var/lib/driftproof:/var/lib/driftproof)
 mounts+=(-v /var/lib/driftproof-record:/record -e DRIFTPROOF_RECORD_DIR=/record)
-docker run --rm "${mounts[@]}" driftproof found
+docker run --rm "${mounts[@]}" -v /run/driftproof:/dev/shm driftproof found
 container=$(docker run -d --restart unless-stopped --network host "${mounts[@]}" -v /run/driftproof:/dev/shm driftproof)
 explain() { docker logs --tail 40 "$container"; }
 use_cluster /root/docker
