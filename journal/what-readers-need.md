@@ -32,9 +32,9 @@ A rule's guard runs the real sweep with the new rules, and commits nothing. It l
 It gives an age limit no margin for the drift, so it refuses a little sooner than the sweep deletes.
 
 Apply cannot run a guard, since it does not know an event's log index, time or size. So the door asks a server, and logs the command with the objection. Apply then refuses it and remembers its stamp, as for any refusal.
-Had the door answered by itself, an earlier copy of the command could still have taken effect. A seek that comes between the guard and the commit counts as later than the command.
+Had the door answered by itself, an earlier copy of the command could still have taken effect. A seek that comes between the guard and the commit counts as later than a rule, and [has a trim judged again](bugs/trim-passes-a-group-whose-seek-came-first.md).
 
-Nothing says whether a rule's sender knows of `wait_for`. So only `force`, which no older sender has, may end a wait. The command line runs the guard itself, which it must at version 7, and then always sends `force`.
+Nothing says whether a rule's sender knows of `wait_for`. So only `force`, which no older sender has, may end a wait. The command line runs the guard itself, which it must at version 7, and then always sends `force` with a rule.
 
 ## Cursors from before version 7
 
@@ -61,6 +61,17 @@ We had hoped to end with less code. The list, the dry sweep and the door's guard
 
 A pool whose workers have never begun is unknown, and so is a state before its worker has been granted a block. [A recovery](bugs/recovery-deletes-events-whose-handling-it-has-undone.md) can take a reader back to events that are gone.
 
+These were seen in an independent test, and stay. None deletes what an operator has not asked for.
+
+- A rule for a narrower prefix need not name the groups that the wider one waits for. The guard refuses it if it would pass one at once, and otherwise the command says who may be passed later.
+- After a seek to a time that is still to come, a trim of events that the group will never read needs `force`.
+- A trim with no stamp that was refused needs a stamp the next time, since it could be a late copy.
+- With a set down, a guard that needs it fails, and `force` goes on.
+- By reading, a worker of 0.7.0 refuses a first snapshot that a newer one left unfinished, until a newer one has held the block.
+
 ## Test
 
-`TestNoReaderIsPassedUnlessACommandIsForced` in `internal/testing/nodesim` runs real nodes and Go workers through random seeks, rules, trims, resizes, new states, takeovers and the upgrade to version 8. It fails on 0.7.0, and passed 40 seeds here, of which CI runs four.
+`TestNoReaderIsPassedUnlessACommandIsForced` in `internal/testing/nodesim` runs real nodes and Go workers through random seeks, rules, trims, resizes, new states, takeovers and the upgrade to version 8. It fails on 0.7.0. CI runs four seeds.
+
+Its first form passed 40 seeds, and an independent test then found six bugs. It had one storage set, never resized the group whose consumer keeps its own position, never undid a seek, and had a state that no handler could change. It now does all four.
+The random simulation sends its rules and some of its trims unforced first, so that the door's guard meets faults.

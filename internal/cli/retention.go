@@ -44,7 +44,9 @@ func (c trimCmd) Run(a *app) error {
 		case before > s.Next:
 			return fmt.Errorf("--before %d is past the end of %q, which keeps %s; to delete all of it, use --all", before, c.Shard, kept(s))
 		}
-		if !c.Force {
+		if c.Force {
+			admin = admin.Forced()
+		} else { // the cluster checks too, but only from version 8 on
 			readers, err := admin.UnreadBy(ctx, c.Shard, before)
 			if err = readersUnknown(err); err != nil {
 				return err
@@ -53,7 +55,7 @@ func (c trimCmd) Run(a *app) error {
 					"and a block until `driftproof pool seek`", strings.Join(readers, " and "))
 			}
 		}
-		if s, err = admin.Forced().TrimWithMark(ctx, c.Shard, before, mark); err == nil {
+		if s, err = admin.TrimWithMark(ctx, c.Shard, before, mark); err == nil {
 			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
 		}
 		return err

@@ -39,6 +39,8 @@ func (d *Door) command(from net.Conn, req *pb.Request, reply upstream.Reply) {
 			req.Objection = "those events are still needed by " + strings.Join(resp.GetShard().GetUnreadBy(), " and ") + advice
 		} else if passed := resp.GetRetention().GetWouldPass(); len(passed) > 0 {
 			req.Objection = strings.Join(passed, " and ") + advice
+		} else if resp.GetShard() != nil { // a rule's trims come later, so a seek that overtakes it may as well have followed it
+			req.SeeksSeen = new(resp.GetSeeks())
 		}
 		d.upstream.Commands.Add(from, req, reply)
 	})

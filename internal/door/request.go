@@ -16,7 +16,7 @@ import (
 
 // handle takes a client's request.
 func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply upstream.Reply) {
-	req.KeyBinding, req.Objection = 0, "" // they are the door's to set
+	req.KeyBinding, req.Objection, req.SeeksSeen = 0, "", nil // they are the door's to set
 	if refusal := d.refuseUnknown(req); refusal != nil {
 		reply(refusal)
 		return

@@ -366,6 +366,8 @@ type Request struct {
 	StampedByDoor bool `protobuf:"varint,120,opt,name=stamped_by_door,json=stampedByDoor,proto3" json:"stamped_by_door,omitempty"`
 	// From version 8, why a trim or a retention rule that is not forced must be refused. Its door has asked a server.
 	Objection string `protobuf:"bytes,731,opt,name=objection,proto3" json:"objection,omitempty"`
+	// From version 8, for a trim with no objection: the Response.seeks that the door was given. Apply refuses the trim after another seek.
+	SeeksSeen *uint64 `protobuf:"varint,732,opt,name=seeks_seen,json=seeksSeen,proto3,oneof" json:"seeks_seen,omitempty"`
 	// This renewal came as a datagram, so it does not show that the worker has a connection.
 	ByDatagram bool `protobuf:"varint,121,opt,name=by_datagram,json=byDatagram,proto3" json:"by_datagram,omitempty"`
 	// The door's number for the connection that sent a query. A server shares its time evenly among these.
@@ -541,6 +543,13 @@ func (x *Request) GetObjection() string {
 		return x.Objection
 	}
 	return ""
+}
+
+func (x *Request) GetSeeksSeen() uint64 {
+	if x != nil && x.SeeksSeen != nil {
+		return *x.SeeksSeen
+	}
+	return 0
 }
 
 func (x *Request) GetByDatagram() bool {
@@ -1706,7 +1715,9 @@ type Response struct {
 	// With a stamp from the log: the token floor of the last recovery before it, or 0.
 	RecoveryFloor uint64 `protobuf:"varint,61,opt,name=recovery_floor,json=recoveryFloor,proto3" json:"recovery_floor,omitempty"`
 	// With a shard, from release 0.7.0: no reader can still hold a page of its stream that this server has pushed.
-	NonePushed    bool `protobuf:"varint,100,opt,name=none_pushed,json=nonePushed,proto3" json:"none_pushed,omitempty"`
+	NonePushed bool `protobuf:"varint,100,opt,name=none_pushed,json=nonePushed,proto3" json:"none_pushed,omitempty"`
+	// With a shard's unread_by: how many seeks the cluster had applied since version 8, before the readers were looked at.
+	Seeks         uint64 `protobuf:"varint,101,opt,name=seeks,proto3" json:"seeks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,6 +2013,13 @@ func (x *Response) GetNonePushed() bool {
 		return x.NonePushed
 	}
 	return false
+}
+
+func (x *Response) GetSeeks() uint64 {
+	if x != nil {
+		return x.Seeks
+	}
+	return 0
 }
 
 type isResponse_Body interface {
@@ -4552,7 +4570,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0f_recovery_floor\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xf1%\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xa5&\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -4561,7 +4579,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
 	"\x05stamp\x18< \x01(\x04R\x05stamp\x12&\n" +
 	"\x0fstamped_by_door\x18x \x01(\bR\rstampedByDoor\x12\x1d\n" +
-	"\tobjection\x18\xdb\x05 \x01(\tR\tobjection\x12\x1f\n" +
+	"\tobjection\x18\xdb\x05 \x01(\tR\tobjection\x12#\n" +
+	"\n" +
+	"seeks_seen\x18\xdc\x05 \x01(\x04H\x01R\tseeksSeen\x88\x01\x01\x12\x1f\n" +
 	"\vby_datagram\x18y \x01(\bR\n" +
 	"byDatagram\x12\x16\n" +
 	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +
@@ -4663,7 +4683,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
 	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
-	"\x04body\"\xc2\v\n" +
+	"\x04bodyB\r\n" +
+	"\v_seeks_seen\"\xd8\v\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -4696,7 +4717,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fpushed_bytes\x18c \x01(\rR\vpushedBytes\x12%\n" +
 	"\x0erecovery_floor\x18= \x01(\x04R\rrecoveryFloor\x12\x1f\n" +
 	"\vnone_pushed\x18d \x01(\bR\n" +
-	"nonePushedB\x06\n" +
+	"nonePushed\x12\x14\n" +
+	"\x05seeks\x18e \x01(\x04R\x05seeksB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +

@@ -21,8 +21,11 @@ type guard struct {
 	reads  int
 }
 
-// A guard names at most namedReaders. It reads at most guardReads events to learn that a group is past them, and takes any other for unread.
-const namedReaders, guardReads = 8, 256
+// A guard names at most namedReaders. It reads at most guardReads events to learn that a group is past them.
+const namedReaders, guardReads = 8, 20_000
+
+var errTooManyReads = pb.Errorf(pb.Code_CODE_INVALID, "more than %d streams are past the limit and have events that a group has yet to read, which is too many to check: "+
+	"set the rule for narrower prefixes first, or force it", guardReads)
 
 // guardOf returns one for the streams under the prefixes that are wanted.
 func (a Call) guardOf(wanted func(streams prefix.Prefix) bool) (*guard, error) {
@@ -57,8 +60,10 @@ func (g *guard) judge(id wire.ShardID, before wire.Seq, counts counter) error {
 	g.server.Peek(func(m *state.Machine) {
 		s, readers = streamOf(m, id), g.behind(m, id, before, m.LastAppend(id), counts)
 	})
-	if before < s.end && g.reads < guardReads && slices.ContainsFunc(readers, func(r Reader) bool { return r.Kind == AGroup }) {
-		g.reads++
+	if before < s.end && slices.ContainsFunc(readers, func(r Reader) bool { return r.Kind == AGroup }) {
+		if g.reads++; g.reads > guardReads {
+			return errTooManyReads
+		}
 		g.nodes.AwaitOwn(g.ctx, s.sources[0])
 		if err := g.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) error {
 			last, found, err := g.firstHeld(ctx, s, before-1, before)

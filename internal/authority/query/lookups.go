@@ -44,6 +44,7 @@ func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
 		if shard := resp.GetShard(); shard != nil {
 			resp.NonePushed = !a.pushed.has(wire.ShardID(shard.GetShardId()), a.cfg.Clock.Now())
 			if before := wire.Seq(known.GetUnreadBefore()); before > 0 {
+				a.server.Peek(func(m *state.Machine) { resp.Seeks = m.Seeks() })
 				shard.UnreadBy, err = a.unreadBy(shard, before)
 			}
 		}

@@ -27,6 +27,7 @@ type Machine struct {
 	// floor only grows. Every grant's token is above it.
 	floor  wire.Token
 	totals Totals
+	seeks  uint64
 
 	// Each part has the methods that need no other. Machine's own are those that join several.
 	streams

@@ -30,6 +30,7 @@ var sections = []struct {
 	{version.V8, (*Machine).appendSnapshotStreams, (*loader).readSnapshotStreams},
 	{version.V8, (*Machine).appendForkEnds, (*loader).readForkEnds},
 	{version.V8, (*Machine).appendSoughtBlocks, (*loader).readSoughtBlocks},
+	{version.V8, (*Machine).appendSeeks, (*loader).readSeeks},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

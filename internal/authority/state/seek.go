@@ -83,6 +83,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	}
 	m.noteMove(ids[0], r, whole != nil)
 	m.outdateTrims()
+	m.seeks += uint64(one(m.has(notedSeeks)))
 	return nil
 }
 

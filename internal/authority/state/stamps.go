@@ -173,7 +173,9 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 		m.stamps.decide(c.marks, stamp)
 	case err != nil && pb.CodeOf(err) != pb.Code_CODE_DENIED: // a key must not hold up commands beyond its reach
 		m.stamps.record(outcome)
-		m.stamps.decide(c.content, stamp)
+		if pb.CodeOf(err) != pb.Code_CODE_SUPERSEDED { // which asks for the same command again
+			m.stamps.decide(c.content, stamp)
+		}
 	}
 	return response, err
 }

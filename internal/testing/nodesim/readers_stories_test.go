@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,14 @@ func (s *shop) eventsOf(partition int) int {
 
 func (s *shop) seek(name, cursor string) {
 	s.must(s.admin.Seek(context.Background(), name, driftproof.SeekOptions{Cursor: []byte(cursor), Start: cursor == ""}), "seeking")
+}
+
+// fill appends events of 100 bytes.
+func (s *shop) fill(stream string, events int) {
+	l, err := s.c.Acquire(context.Background(), stream)
+	s.must(err, "acquiring")
+	_, err = l.Append(nil, slices.Repeat([][]byte{make([]byte, 100)}, events)...)
+	s.must(errors.Join(err, l.Release(context.Background())), "appending")
 }
 
 // snapshotAll has the pool "out" handle everything, and its next holder take snapshots.
@@ -217,15 +226,49 @@ func TestTheServiceRefusesWhatWouldPassAReader(t *testing.T) {
 	})
 }
 
+// After the seek the trim is refused, and after the trim the seek begins at the oldest kept event.
+func TestATrimAndASeekThatRaceStopNoGroup(t *testing.T) {
+	tellOfShop(t, func(ctx context.Context, s *shop) {
+		for round := range 20 {
+			name := fmt.Sprint("raced", round)
+			s.fill(name+"/a", 10)
+			s.must(s.admin.PutGroup(ctx, driftproof.Group{Name: name + "-group", Prefix: name + "/", Shares: 1, FromNow: true, RebalanceDelay: time.Millisecond}), "creating a group")
+			trimmed := make(chan error)
+			go func() {
+				_, err := s.admin.Trim(ctx, name+"/a", 6)
+				trimmed <- err
+			}()
+			s.sleep(time.Duration(round) * 500 * time.Microsecond)
+			s.must(s.admin.Seek(ctx, name+"-group", driftproof.SeekOptions{Start: true}), "seeking")
+			if err := <-trimmed; err != nil {
+				s.refuses("the trim", err, name+"-group")
+			}
+			s.read(name+"-group", time.Second)
+		}
+	})
+}
+
+func TestASizeLimitIsAcceptedForManyStreamsWhoseOldEventsWereRead(t *testing.T) {
+	tellOfShop(t, func(ctx context.Context, s *shop) {
+		const streams = 300
+		for i := range streams {
+			s.fill(fmt.Sprint("many/", i), 10)
+		}
+		s.must(s.admin.PutGroup(ctx, driftproof.Group{Name: "late", Prefix: "many/", Shares: 1, FromNow: true}), "creating a group")
+		for i := range streams {
+			s.fill(fmt.Sprint("many/", i), 1)
+		}
+		s.must(s.admin.PutRetention(ctx, driftproof.Retention{Name: "many/", IsPrefix: true, MaxBytes: 500}), "a size limit that the backlog fits")
+		s.refuses("a size limit", s.admin.PutRetention(ctx, driftproof.Retention{Name: "many/", IsPrefix: true, MaxBytes: 1}), `the group "late"`)
+	})
+}
+
 // A remote node asks for the limits of streams in whole blocks of ids, and so of some that do not exist.
 func TestARulesGuardAsksTheNodesOfASecondSet(t *testing.T) {
 	tellOfShop(t, func(ctx context.Context, s *shop) {
 		s.addSet()
 		for i := range 12 {
-			l, err := s.c.Acquire(ctx, fmt.Sprint("out/more/", i))
-			s.must(err, "acquiring")
-			_, err = l.Append(nil, []byte("a"), []byte("b"))
-			s.must(errors.Join(err, l.Release(ctx)), "appending")
+			s.fill(fmt.Sprint("out/more/", i), 2)
 		}
 		s.sleep(2 * time.Second)
 		put := func(bytes uint64) error {
