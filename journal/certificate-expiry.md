@@ -44,7 +44,7 @@ let a wrong clock do harm after it had been put right. The two had to change tog
 
 - **A step counts once it has lasted a minute.** Believing it at once is simpler, but a time daemon's brief mistake on most servers would then cut every connection.
 - **The agreed time goes back if most clocks are behind it.** Our first plan took the median of those that answer. With one server down, one clock that is behind would then have undone an expiry. So a silent server counts toward neither direction.
-- **A time that has cut a node off holds only as far as the node's own clock bears it out.** Otherwise no correction could reach the node. Beneath that lies a floor, which is the agreed time up to the first end among the certificates of the servers and storage nodes that it was connected to.
+- **A time that has cut a node off holds only as far as the node's own clock bears it out.** Otherwise no correction could reach the node. Beneath that lies a floor, which is the agreed time up to the first end among the certificates of the servers and storage nodes that it was connected to, when it last heard every voter.
   So an expired gateway stays refused by a node that restarts with a slow clock, as before.
 
 | Other floors | Why not |

@@ -14,7 +14,7 @@ A clock past the end of the node's own certificate was moved back only to that e
 
 ## Fix
 
-Such a clock now counts for nothing, and the node goes by the time that most servers have agreed on, or else by the start of its own certificate. While a node hears the majority, its own clock refuses nothing.
+Such a clock now counts for nothing, and the node goes by the time that most servers have agreed on, or else by the start of its own certificate. Its own clock refuses nothing that most servers' clocks have yet to pass.
 
 The first fix did this only for a node that had saved an agreed time. The trial still failed, since its server had stopped within a second of the first election. Gateways, which save none, would have kept the fault too.
 

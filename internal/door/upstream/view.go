@@ -74,7 +74,7 @@ func (v View) ServersTime() security.ServersTime {
 	if slices.Sort(times); len(times) < most || v.Term == 0 { // until a leader has spoken, the members are only the config's
 		return security.ServersTime{}
 	}
-	return security.ServersTime{AtLeast: times[len(times)-most], AtMost: times[most-1]}
+	return security.ServersTime{AtLeast: times[len(times)-most], AtMost: times[most-1], FromAll: len(times) == voters}
 }
 
 // DiskFull reports whether the servers have too little disk space to take appends.

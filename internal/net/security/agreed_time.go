@@ -2,7 +2,6 @@ package security
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -15,16 +14,16 @@ import (
 type agreement struct {
 	// heard follows those clocks in both directions.
 	heard int64
-	// floor is the latest part of that at which the node could still connect to the servers, and so hear that their clocks were wrong.
+	// floor is the latest part of that at which the node could still connect to every server, and so hear from any majority that it was wrong.
 	floor int64
-	// current says that the node hears most servers now.
-	current bool
+	// atMost is the time that most of those clocks have not passed, while the node hears them.
+	atMost int64
 }
 
 // inForce returns the time before which every certificate that ends is refused. A time that has cut the node off from the servers
 // holds only as far as its own clock bears it out, or else no correction could ever reach it.
 func (a agreement) inForce(wall time.Time) time.Time {
-	if a.current {
+	if a.atMost != 0 {
 		return time.Unix(a.heard, 0)
 	}
 	return time.Unix(max(a.floor, min(a.heard, wall.Unix())), 0)
@@ -51,6 +50,8 @@ func (t *agreedTime) change(f func(*agreement)) {
 type ServersTime struct {
 	// Most of the clocks have reached AtLeast, and most have not passed AtMost.
 	AtLeast, AtMost int64
+	// FromAll says that every voter is heard.
+	FromAll bool
 }
 
 // Agreed returns the time that most servers' clocks had reached when the node last heard them.
@@ -59,16 +60,24 @@ func (n *Node) Agreed() time.Time { return time.Unix(n.current.Load().agreed.get
 // Hear takes the servers' time, and the first end among the certificates of the servers and storage nodes that this node is connected to.
 func (n *Node) Hear(told ServersTime, firstEnd time.Time) {
 	n.current.Load().agreed.change(func(a *agreement) {
-		if a.current = told.AtLeast != 0; a.current {
-			a.heard = min(max(a.heard, told.AtLeast), told.AtMost)
-			a.floor = min(a.heard, max(a.floor, firstEnd.Unix()))
+		if a.atMost = told.AtMost; told.AtMost == 0 {
+			return
 		}
+		if told.FromAll { // one that is not may have been refused for its certificate
+			a.floor = max(a.floor, firstEnd.Unix())
+		}
+		a.heard = min(max(a.heard, told.AtLeast), told.AtMost)
+		a.floor = min(a.floor, a.heard)
 	})
 }
 
 // ExpiredBefore returns the time that both of the node's own clocks have reached. It leaves out Agreed, or one server's saved time could spread.
-func (n *Node) ExpiredBefore() time.Time {
+// Without withSteps, no step forward counts, however long it has lasted.
+func (n *Node) ExpiredBefore(withSteps bool) time.Time {
 	wall, settled := n.wall.read()
+	if !withSteps {
+		settled = n.wall.unstepped()
+	}
 	earlier := slices.MinFunc([]time.Time{wall, settled}, time.Time.Compare)
 	return slices.MaxFunc([]time.Time{earlier, n.current.Load().cert.Leaf.NotBefore}, time.Time.Compare)
 }
@@ -106,6 +115,9 @@ func (n *Node) RestoreTimes(heard, floor []byte) {
 	c := n.current.Load()
 	c.agreed.change(func(a *agreement) {
 		a.heard = c.savedTime(heard)
-		a.floor = min(a.heard, cmp.Or(c.savedTime(floor), c.expires.Unix()))
+		if a.floor = c.savedTime(floor); len(floor) == 0 {
+			a.floor = c.expires.Unix()
+		}
+		a.floor = min(a.floor, a.heard)
 	})
 }

@@ -40,7 +40,7 @@ func adviceAt(agreed time.Time) string {
 // checkTimes returns the times at one of which a peer's certificate must be valid.
 //
 // The standard check trusts the wall clock, so one step of it would cut a server off at its next reconnection. We try both of the node's
-// own times, and the agreed time while the node hears it. Each is moved up to the start of the node's own certificate, to that of the peer's,
+// own times, and the one that most servers have not passed. Each is moved up to the start of the node's own certificate, to that of the peer's,
 // which a CA has signed, and to the agreed time. A clock that is past the end of the node's own certificate may be wrong by any amount, so only the agreed time can take it there.
 func (n *Node) checkTimes(own *credentials, peersStart time.Time) []time.Time {
 	wall, settled := n.wall.read()
@@ -51,8 +51,8 @@ func (n *Node) checkTimes(own *credentials, peersStart time.Time) []time.Time {
 			times[i] = time.Time{}
 		}
 	}
-	if agreed.current {
-		times = append(times, time.Time{})
+	if agreed.atMost != 0 {
+		times = append(times, time.Unix(agreed.atMost, 0))
 	}
 	for i, t := range times {
 		times[i] = slices.MaxFunc([]time.Time{t, own.cert.Leaf.NotBefore, peersStart, agreed.inForce(wall)}, time.Time.Compare)

@@ -54,7 +54,7 @@ func start(t *testing.T, ca *Authority, id Identity, issued, wall time.Duration)
 
 // hear has most servers say that it is epoch+at. Their certificates end with the node's own.
 func (n testNode) hear(at time.Duration) {
-	n.Hear(ServersTime{epoch.Add(at).Unix(), epoch.Add(at).Unix()}, n.Expires())
+	n.Hear(ServersTime{epoch.Add(at).Unix(), epoch.Add(at).Unix(), true}, n.Expires())
 }
 
 // accepts reports why the server refuses the client's certificate. The client checks nothing.

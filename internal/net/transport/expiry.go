@@ -15,17 +15,19 @@ import (
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // timeFiles keep the two results of security.Node.SavedTimes.
 var timeFiles = [2]string{"agreed-time", "agreed-floor"}
 
-// ExpiredBefore is security.Node's in Unix seconds, or 0 without TLS.
+// ExpiredBefore is security.Node's in Unix seconds, or 0 without TLS. Steps count only from version 8 on, since an earlier
+// node would keep a wrong time after the clocks were corrected.
 func (n *Network) ExpiredBefore() int64 {
 	if n.config.TLS == nil {
 		return 0
 	}
-	return n.config.TLS.ExpiredBefore().Unix()
+	return n.config.TLS.ExpiredBefore(n.Versions().Current() >= version.V8).Unix()
 }
 
 // RefuseExpired takes the servers' time. Call it each second. It closes the connections whose certificates had ended

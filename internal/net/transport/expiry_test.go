@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Nobody reads an idle connection, so one that a node has closed at its renewal can stay listed for long.
@@ -42,6 +43,32 @@ func TestANodeIsDueForRenewalOnlyByItsNewestConnection(t *testing.T) {
 		}
 		if reasons := n.ExpiringSoon(); (len(reasons) > 0) != (left < year) {
 			t.Errorf("with %v left on the newest connection, the status says %q", left, reasons)
+		}
+	}
+}
+
+func TestAStepOfTheClockIsToldOnlyOnceEveryNodeCanTakeItBack(t *testing.T) {
+	wall, dir, id := new(clock.Manual), t.TempDir(), security.Identity{Cluster: "c", Server: 1}
+	ca, err := security.NewAuthority(t.TempDir(), "c", wall.Wall())
+	if err != nil {
+		t.Fatal(err)
+	}
+	issueErr := ca.Issue(dir, id, nil, wall.Wall(), 1000*time.Hour)
+	own, err := security.Load(security.FilesIn(dir), id, wall)
+	if err = errors.Join(issueErr, err); err != nil {
+		t.Fatal(err)
+	}
+	n := New(Config{Cluster: "c", Self: 1, TLS: own})
+	defer n.Close()
+	wall.StepWall(time.Hour)
+	n.ExpiredBefore()
+	wall.Advance(2 * time.Minute)
+	for _, v := range []uint8{version.V7, version.V8} {
+		if err := n.Versions().Learn(v, ""); err != nil {
+			t.Fatal(err)
+		}
+		if told := n.ExpiredBefore() == wall.Wall().Unix(); told != (v == version.V8) {
+			t.Errorf("at version %d, that the step is told is %v", v, told)
 		}
 	}
 }
