@@ -33,7 +33,7 @@ Now a server is marked at every start without a current witness. It loses the ma
 | Which entries prove a follower's log? | Any with data of the present term, together with a read index | Any, once the server is sure: a late message of the old leader could still bring them. Only those past its nonce's entry: a restart forgets that index |
 | When does a follower hold reads? | After a marked read index | In each new term, until an entry with data: an idle leader's first tick would delay reads after every failover |
 
-The rejected options were reasoned about, and not built.
+The rejected options were reasoned about, and not built. On a busy machine, three new servers took 0.9 s to their first append before the change, and 1.0 s after it. Five failovers, each with an append and a read, took 0.25 to 0.30 s before, and 0.25 to 0.29 s after.
 
 ## What no rule can tell
 
