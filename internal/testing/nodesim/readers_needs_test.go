@@ -205,6 +205,35 @@ func (s *shop) mend() {
 	}
 }
 
+// leaveBehind has the pool "side" and the group "own" be all that still needs some new events.
+func (s *shop) leaveBehind() {
+	s.wait(time.Millisecond)
+	s.publish(s.c, 10)
+	s.snapshotAll()
+	s.read("sink", 5*time.Second)
+}
+
+// mistype moves a block to the end of its partition, and takes that back once the age limit has had time to work.
+func (s *shop) mistype() {
+	s.leaveBehind()
+	index := s.IntN(2)
+	block := fmt.Sprint("side/block/", index)
+	former := string(s.describe(block).Cursor)
+	s.seek(block, fmt.Sprint(s.eventsOf(index), inbox.SuffixOf("in")))
+	s.sleep(5 * time.Second)
+	s.seek(block, former)
+	s.run("side", time.Second, false)
+}
+
+// skipOwn gives the commands that do not move a consumer with its own position.
+func (s *shop) skipOwn() {
+	s.leaveBehind()
+	s.must(s.admin.Seek(context.Background(), "own", driftproof.SeekOptions{Now: true}), "seeking")
+	s.resizeOwn()
+	s.sleep(5 * time.Second)
+	s.read("own", 2*time.Second)
+}
+
 // resizeOwn leaves the group as its consumer needs it.
 func (s *shop) resizeOwn() {
 	for _, shares := range []int{2 + s.IntN(2), 1} {
@@ -262,9 +291,11 @@ func TestNoReaderIsPassedUnlessACommandIsForced(t *testing.T) {
 		for step := range steps {
 			if step == upgradeAt {
 				s.upgrade()
+				s.mistype()
 			}
 			if step == growAt {
 				s.addSet()
+				s.skipOwn()
 			}
 			pick(d,
 				func() { s.publish(s.c, 1+d.IntN(20)) },
