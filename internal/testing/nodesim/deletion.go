@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,15 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 )
+
+// forceIfRefused has a command meet the door's guard first. The storm's group reads every stream, and is often behind.
+func forceIfRefused(c *driftproof.Client, command func(driftproof.Admin) error) error {
+	err := command(c.Admin())
+	if errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "set `force`") {
+		return command(c.Admin().Forced())
+	}
+	return err
+}
 
 func (o operator) trim() {
 	info := o.describe(pick(o.dice, allShards...))
@@ -70,7 +80,9 @@ func (o operator) retain(none driftproof.Retention, lasts time.Duration) {
 			s.applyMaxBytes()
 		})
 	}
-	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().Forced().PutRetention(ctx, rule) })
+	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error {
+		return forceIfRefused(o.c, func(a driftproof.Admin) error { return a.PutRetention(ctx, rule) })
+	})
 	end := o.w.now() + lasts
 	for o.p.rest(o.w.stormy, min(end-o.w.now(), 250*time.Millisecond)) && o.w.now() < end {
 		o.w.list(o.w.stormy, o.p.host.name, o.c, none.Name)

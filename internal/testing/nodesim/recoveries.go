@@ -3,6 +3,7 @@ package nodesim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -69,8 +70,14 @@ func needsMark(err error) bool {
 // trim gives no mark until that is refused, and then that of the last event to delete.
 func (w *world) trim(ctx context.Context, c *driftproof.Client, shard string, before seq) error {
 	if !w.setup.Defaults {
-		_, err := c.Admin().Forced().TrimWithMark(ctx, shard, before, "any")
-		return err
+		recoveries := w.recoveries.count()
+		return forceIfRefused(c, func(a driftproof.Admin) error {
+			if w.recoveries.count() != recoveries { // as the client does between its own tries
+				return fmt.Errorf("%w: the cluster has been recovered since this command was given", driftproof.ErrRefused)
+			}
+			_, err := a.TrimWithMark(ctx, shard, before, "any")
+			return err
+		})
 	}
 	_, err := c.Admin().Forced().Trim(ctx, shard, before)
 	if !needsMark(err) || w.recoveries.count() == 0 {
