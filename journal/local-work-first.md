@@ -15,7 +15,8 @@ It takes old archived runs by name from its ledger, if the archive lists a secon
 
 A task of its own does this, since the archiver's round may hang. It asks each peer about each run that the node lacks, and records 4,096 at a time. It was not timed at a year's size.
 A node that comes back with old bundles takes no name, since it would drop them for the run, and they may be its last copy. At first that held for every node with a bundle of a sealed window.
-A new node has those as soon as appends go on, so one run of the test hung. The test now appends throughout, and a node that began empty is exempt until it has first caught up.
+A new node has those as soon as appends go on, so one run of the test hung. The test now appends throughout. Exempting a node that began empty until it had caught up
+[lost a last copy](bugs/node-that-began-empty-drops-the-last-copy-while-the-archive-is-away.md), so a node now decides for each run, by the windows that its bundles name.
 
 The node still is not complete until it has opened the objects, so no node that answers is dropped on its word.
 

@@ -2,16 +2,24 @@ package server_test
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
+	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // moreThanTheNewest runs are more than those whose indexes a new node always asks its peers for.
@@ -113,5 +121,51 @@ func TestARecentTimeIsFoundWhileTheArchiveIsDown(t *testing.T) {
 	})
 	if !slices.Equal(got, want[busy.Shard()]) {
 		t.Errorf("the group got the events %v, and not %v", got, want[busy.Shard()])
+	}
+}
+
+// namesOnly is a disk on which a node falls behind. It takes no run and no index, and the name of a run only once that is allowed.
+type namesOnly struct {
+	disk.FS
+	allowed *atomic.Bool
+}
+
+func (d namesOnly) Create(name string) (disk.File, error) {
+	if path.Base(path.Dir(name)) == catalog.Dir && (!d.allowed.Load() || !strings.Contains(path.Base(name), "empty")) {
+		return nil, errors.New("the disk takes no run")
+	}
+	return d.FS.Create(name)
+}
+
+func TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown(t *testing.T) {
+	store, allowed := new(switches), new(atomic.Bool)
+	c := startHistoryCluster(t, switched{newBucket(t, t.TempDir()), store})
+	c.options.IndexCache = 1
+	c.diskOf = func(n *local.Node) disk.FS {
+		if c.check(os.MkdirAll(n.Dir, 0o700)); n.ID == local.FirstStorageID+2 { // the first uploads the runs
+			return namesOnly{disk.Dir(n.Dir), allowed}
+		}
+		return disk.Dir(n.Dir)
+	}
+	c.useStorageNodes()
+	behind, others := c.holders[2], c.holders[:2]
+	c.stop(others[1]) // so that an append needs the last node
+	event := make([]byte, 200)
+	_, _ = rand.Read(event) // so that it is not compressed
+	_, err := c.leases[0].Append(nil, event)
+	c.check(err)
+	c.start(others[1])
+	c.archiveRuns(2, others)
+	c.until("the indexes are evicted", func() bool { return !slices.ContainsFunc(others, c.hasIndex) })
+	store.off.Store(true)
+	allowed.Store(true)
+	for range 100 { // it looks once a second
+		time.Sleep(100 * time.Millisecond)
+		if names := c.files(behind, "*.index"); len(names) > 0 {
+			t.Fatalf("it has taken a name for its bundles, though it has not seen the object: %v", names)
+		}
+	}
+	if len(c.filesWith(filepath.Join(behind.Dir, c.setDir, "bundles", "*"), event)) == 0 {
+		t.Error("it has dropped its bundles")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -19,16 +20,14 @@ const outageLookEvery = time.Second
 
 // doWithoutArchive does not wait for the archiver's rounds, which take minutes while the archive is silent.
 func (s *set) doWithoutArchive() {
-	isNew := s.erasure.wasEmpty // until it has first had all that is sealed
 	clock.Every(s.ctx, s.cfg.Clock, outageLookEvery, func() {
 		l, committed := s.layout.Load(), s.archiver.Committed()
-		isNew = isNew && (l.chain.Sealed <= catalog.Origin || l.listing.Reach() < l.chain.Sealed)
 		if len(committed) == 0 || l.listing.Reach() >= committed[len(committed)-1].Through || s.allowIfCurrent() != nil {
 			return
 		}
 		lacking := slices.DeleteFunc(archiver.Unmatched(committed, s.catalog.Runs()), func(r catalog.Run) bool { return !s.mayRecord(r) })
 		if len(lacking) > 0 && (s.recordFails.Load() || s.archiver.CheckAnswersSoon(s.ctx) != nil) {
-			if err := s.recordEvicted(s.ctx, lacking, isNew); err != nil {
+			if err := s.recordEvicted(s.ctx, lacking); err != nil {
 				_ = s.problems.report(copying, err) // until the planner has nothing more to copy
 			}
 		}
@@ -36,14 +35,16 @@ func (s *set) doWithoutArchive() {
 }
 
 // recordEvicted takes those of some runs of which the peers that answer have only the name, and leaves the others to be copied.
-func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs, isNew bool) error {
+func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs) error {
 	s.mu.Lock()
 	peers := slices.DeleteFunc(s.peers(), func(peer *pb.Member) bool { return !s.watcher.answers(peer.GetId()) })
 	s.mu.Unlock()
 	for batch := range slices.Chunk(lacking, recordedAtOnce) {
 		evicted := slices.DeleteFunc(slices.Clone(batch), func(r catalog.Run) bool { return !s.isOnlyNamedAt(ctx, peers, r) })
-		// A node that has come back may have the last copy of such a run in its bundles, which it would then drop. A new one has only later bundles.
-		if len(evicted) > 0 && (isNew || len(s.salvager.Set.LastCopies()) == 0) {
+		if len(evicted) > 0 && len(s.salvager.Set.LastCopies()) > 0 {
+			evicted = slices.DeleteFunc(evicted, s.mayHaveBundlesOf) // it would drop them for the name, and they may be the last copy
+		}
+		if len(evicted) > 0 {
 			if err := s.recordArchived(evicted); err != nil {
 				return err
 			}
@@ -51,4 +52,30 @@ func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs, isNew boo
 	}
 	s.recorded.Store(lacking[len(lacking)-1].Through)
 	return nil
+}
+
+// firstHeard says how far back a node's bundles went when its ledger began. A recovery opens the set anew.
+type firstHeard struct {
+	// They could count only after the cut sealed, or in so many windows before it.
+	sealed, windows uint64
+}
+
+// noteFirstHeard goes by the bundles' names, since none counts in an earlier window than it names. It needs s.mu.
+func (s *set) noteFirstHeard(state *pb.SetState) {
+	s.firstHeard = firstHeard{sealed: state.GetSealed()}
+	if old := s.log.Names(bundlelog.Windows{End: state.GetSealedWindows()}); len(old) > 0 {
+		s.firstHeard.windows = state.GetSealedWindows() - old[0].Window
+	}
+}
+
+// mayHaveBundlesOf is false only for a run that ends before every window in which the node's bundles can count.
+func (s *set) mayHaveBundlesOf(r catalog.Run) bool {
+	s.mu.Lock()
+	first := s.firstHeard
+	s.mu.Unlock()
+	if r.Through > first.sealed {
+		return true
+	}
+	// A run does not say how many windows it has, but it has at least one.
+	return uint64(len(s.runs().Overlap(r.Through, first.sealed))) < first.windows
 }

@@ -84,6 +84,9 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		if s.state == nil && s.erasure.wasEmpty {
 			s.erasure.before.Store(state.GetErasure().GetDisks())
 		}
+		if s.state == nil {
+			s.noteFirstHeard(state)
+		}
 		s.restart(state)
 	} else if !s.digestsAgree(u) {
 		s.halt(errParted)
