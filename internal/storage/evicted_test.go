@@ -52,7 +52,7 @@ func TestALocalRunIsReclaimedBeforeTheArchiveIsAsked(t *testing.T) {
 	o.history.trimAll()
 	answer, ended := make(chan struct{}), make(chan error)
 	o.bucket.beforeGet.Store(new(func(string) { <-answer }))
-	defer func() { close(answer); _ = <-ended }()
+	defer func() { close(answer); <-ended }()
 	go func() {
 		ended <- o.tidy(Trims{First: o.history.first, Last: o.history.lastTrim(), Lead: true}, JobReclaim)
 	}()
