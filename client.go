@@ -98,7 +98,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), polls: make(chan struct{}, maxPolls), finder: dial.NewFinder(dial.Config{
-		Addrs: config.Addrs, Cluster: config.Cluster, Zone: config.Zone, Access: access,
+		Addrs: config.Addrs, Cluster: config.Cluster, Zone: config.Zone, Lease: config.Lease, Access: access,
 		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
 	})}
 	conn, err := c.finder.First(ctx)

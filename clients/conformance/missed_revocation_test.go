@@ -87,3 +87,51 @@ func getsRequest(conn *tls.Conn) bool {
 		_, _ = io.CopyN(io.Discard, frames, int64(head[0])<<16|int64(head[1])<<8|int64(head[2]))
 	}
 }
+
+// After an absence both addresses take connections, and neither gives a bulletin. Without a bound, a question stays open for half
+// of this lease or more. The client goes on trying, so a busy machine only adds samples.
+func theWaitForABulletinFitsTheLease(w *world) {
+	const lease = time.Second
+	sound, away, cert := w.cluster.Servers()[0], make(chan struct{}), w.certificate(0, false)
+	var back atomic.Bool
+	var brief, long, requests atomic.Int64
+	door := func(conn net.Conn) {
+		select {
+		case <-away:
+		default:
+			go func() { <-away; _ = conn.Close() }()
+			relayTo(conn, sound)
+			return
+		}
+		first := make([]byte, 1)
+		if !back.Load() {
+			return
+		}
+		if _, _ = conn.Read(first); first[0] != 'G' {
+			config := &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{"driftproof/1", "h2"}}
+			if getsRequest(tls.Server(begun{conn, io.MultiReader(bytes.NewReader(first), conn)}, config)) {
+				requests.Add(1)
+			}
+			return
+		}
+		began := time.Now()
+		if _, _ = io.Copy(io.Discard, conn); time.Since(began) < lease/3 {
+			brief.Add(1)
+		} else {
+			long.Add(1)
+		}
+	}
+	d := w.driver(lease, "DRIFTPROOF_ADDR="+w.listen(door)+","+w.listen(door), "DRIVER_NO_UDP=1")
+	d.start(command{Op: "acquire", Shard: "dock"})
+	w.await("the client has a lease", func() bool {
+		info, err := w.client.Describe(w.ctx, "dock")
+		return err == nil && info.Token > 0
+	})
+	close(away)
+	d.start(command{Op: "acquire", Shard: "yard"})
+	time.Sleep(31 * time.Second)
+	back.Store(true)
+	w.await("the client gives up most questions within a third of its lease, and goes on", func() bool {
+		return requests.Load() >= 3 && brief.Load() >= 3 && brief.Load() > long.Load()
+	})
+}

@@ -12,6 +12,7 @@ func init() {
 	add("AClientThatWasAwayAsksWhatIsRevoked", true, aClientThatWasAwayAsksWhatIsRevoked)
 	add("JoinedCAFilesMayEachHaveAByteOrderMark", true, joinedCAFilesMayEachHaveAByteOrderMark)
 	add("AClientThatWasPausedAsksWhatIsRevoked", true, aClientThatWasPausedAsksWhatIsRevoked)
+	add("TheWaitForABulletinFitsTheLease", true, theWaitForABulletinFitsTheLease)
 	add("ABalancerWithManyDoorsServesAfterARevocation", true, aBalancerWithManyDoorsServesAfterARevocation)
 	add("EveryAddressOfANameIsAskedWhatIsRevoked", true, everyAddressOfANameIsAskedWhatIsRevoked)
 	add("AClientBeyondLoopbackSaysWhichClusterItMeans", false, aClientBeyondLoopbackSaysWhichClusterItMeans)

@@ -35,6 +35,7 @@ export class Inquiry {
   readonly #againIn: string | undefined;
   /** Is 0 for a single address, which has nobody to vouch for it, and is asked only where the doors are. */
   readonly #enough: number;
+  readonly #gapMs: number;
   readonly #changed = new Condition();
   readonly #running = new Set<AbortController>();
   /** For how long the doors say that they may be busy. */
@@ -47,6 +48,7 @@ export class Inquiry {
     this.#sources = (again?.addrs ?? shuffled([...new Set(settings.addrs)])).map((addr) => new Source(addr));
     const given = this.#sources.length;
     this.#enough = given > 1 && !again ? Math.min(Math.floor(given / 2) + 1, MOST_ANSWERS) : 0;
+    this.#gapMs = again ? Math.min(ASK_GAP_MS, settings.leaseMs / 6 / given) : ASK_GAP_MS;
   }
 
   /** The addresses that were asked in vain. */
@@ -75,7 +77,7 @@ export class Inquiry {
         const restRefuse = open.every(({ refuses }) => refuses);
         if (!next || (counted > 0 && (counted >= this.#enough || restRefuse))) return;
         const againMs = next.running > 0 ? ASK_AGAIN_MS + 2 * pauseMs : pauseMs;
-        const due = askedAt + ASK_GAP_MS + this.#crowdMs + (this.#enough > 0 && next.asks > 0 ? againMs : 0);
+        const due = askedAt + this.#gapMs + this.#crowdMs + (this.#enough > 0 && next.asks > 0 ? againMs : 0);
         if (this.#enough === 0 && next.asks > 0 && (this.#running.size === 0 || now >= due)) return;
         const each = open.map(({ addr, failure }) => `${addr}: ${failure}`).join("; ");
         if (this.#enough > 0) waitingFor(`too few addresses say which certificates are revoked (${each})`);
@@ -131,7 +133,10 @@ export class Inquiry {
   }
 }
 
-/** Call this once an address has taken a connection, and before the key goes there. It takes 1.5 s at most. */
+/**
+ * Call this once an address has taken a connection, and before the key goes there. It takes at most 1.5 s, and at most
+ * a sixth of the lease.
+ */
 export async function askAgain(directory: Directory, addr: string, signal: AbortSignal): Promise<void> {
   const again = { addrs: directory.doorsToAskAgain(addr), cluster: directory.cluster };
   if (again.addrs.length > 0) await new Inquiry(directory.settings, again).run(signal, () => {});

@@ -15,8 +15,9 @@ const (
 	unheardFor = time.Second
 	// A client that has not run for pausedFor may have had no door for all that time.
 	pausedFor = 30 * time.Second
-	// It asks one more door after each askAgainGap, and goes on with no answer after askAgainLimit, since its leases are running.
-	askAgainGap, askAgainLimit = 150 * time.Millisecond, 4 * askAgainGap
+	// It asks one more door after each askAgainGap, and goes on with no answer after mostAskedAgain gaps, since its leases are running.
+	// The gap shrinks with a short lease, of which the wait takes at most a sixth.
+	askAgainGap, mostAskedAgain = 150 * time.Millisecond, 4
 )
 
 var errUnvouched = errors.New("the key was not sent, since no other door has said which certificates are revoked")
@@ -34,16 +35,20 @@ func (f *Finder) Runs() {
 func (f *Finder) askAgain(ctx context.Context, addr string) error {
 	clk, began := f.config.Clock, f.config.Clock.Now()
 	others, must := f.doorsToAskAgain(addr)
+	gap := askAgainGap
+	if lease := f.config.Lease; lease > 0 {
+		gap = min(gap, lease/6/mostAskedAgain)
+	}
 	asked, running, told, due := 0, 0, false, began
 	next := func(now clock.Instant) Move {
 		switch lasted := now.Sub(began); {
-		case told, !must && lasted >= askAgainLimit:
+		case told, !must && lasted >= mostAskedAgain*gap:
 			return Move{Over: true}
 		case asked < len(others) && (running == 0 || now >= due):
-			asked, running, due = asked+1, running+1, now.Add(askAgainGap)
+			asked, running, due = asked+1, running+1, now.Add(gap)
 			return Move{Dial: others[asked-1]}
 		case running > 0:
-			return Move{Wait: askAgainGap}
+			return Move{Wait: gap}
 		case must:
 			return Move{Over: true, Err: errUnvouched}
 		}
@@ -93,7 +98,7 @@ func (f *Finder) doorsToAskAgain(addr string) (others []string, must bool) {
 	first, second := min(len(servers), 2), min(len(gateways), 1)
 	others = slices.Concat(servers[:first], gateways[:second], servers[first:], gateways[second:])
 	if !must {
-		others = others[:min(len(others), int(askAgainLimit/askAgainGap))]
+		others = others[:min(len(others), mostAskedAgain)]
 	}
 	return others, must
 }

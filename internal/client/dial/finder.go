@@ -34,6 +34,8 @@ type Config struct {
 	Cluster string
 	// Zone is as zone.Parse returns it.
 	Zone string
+	// Lease is the client's lease time, or 0 if it takes no leases.
+	Lease time.Duration
 	Access
 	// NoDiscovery keeps to Addrs, and ServersOnly keeps away from gateways.
 	NoDiscovery, ServersOnly bool

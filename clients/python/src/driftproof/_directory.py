@@ -20,8 +20,8 @@ _UNHEARD_FOR = 30.0  # a client that reaches a door learns of revocations more o
 class Directory:
     version = 0  # the cluster's, as far as it is known
 
-    def __init__(self, access: Access, discover: bool) -> None:
-        self.access, self.discover, self.cluster = access, discover, access.cluster
+    def __init__(self, access: Access, discover: bool, lease: float = math.inf) -> None:
+        self.access, self.discover, self.cluster, self.lease = access, discover, access.cluster, lease
         self.founding = ""  # tells the cluster from one that is founded again under its id
         self.gateways: set[str] = set()
         self.strangers: set[str] = set()  # the addresses at which another cluster last answered

@@ -31,7 +31,7 @@ Reply = TypeVar("Reply", bound=Message)
 
 class Doors:
     def __init__(self, access: Access, discover: bool, lease: float) -> None:
-        self._directory, self._tasks = Directory(access, discover), Tasks()
+        self._directory, self._tasks = Directory(access, discover, lease), Tasks()
         self.watch = Watch(self._directory, lease)
         self._reads, self._waiting = asyncio.Semaphore(_MOST_READS), asyncio.Semaphore(_MOST_WAITING)
         self.narrow = False  # a session was given up, and no large request has been answered since

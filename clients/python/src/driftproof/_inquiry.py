@@ -39,7 +39,9 @@ class Inquiry:
         self._crowd = 0.0  # for how long the doors say that they may be busy
         # A single address has nobody to vouch for it, and is asked only where the doors are.
         self._enough = min(len(self._sources) // 2 + 1, _MOST_ANSWERS) if len(self._sources) > 1 else 0
+        self._gap = _ASK_GAP
         if again:
+            self._gap = min(_ASK_GAP, directory.lease / 6 / len(again))
             self._sources, self._enough = [_Source(addr) for addr in again], 0
 
     @property
@@ -66,7 +68,7 @@ class Inquiry:
                 rest_refuse = all(isinstance(error, ConnectionRefusedError) for error in failed.values())
                 if counted and (counted >= self._enough or rest_refuse):
                     return
-                due = asked_at + _ASK_GAP + self._crowd
+                due = asked_at + self._gap + self._crowd
                 if self._enough:
                     due += _ASK_AGAIN + 2 * pause if source.running else pause if source.asks else 0
                     reasons = "; ".join(f"{addr}: {str(why) or 'no answer'}" for addr, why in sorted(failed.items()))
@@ -131,6 +133,9 @@ class Inquiry:
 
 
 async def ask_again(directory: Directory, addr: str) -> None:
-    """Call this once an address has taken a connection, and before the key goes there. It takes 1.5 s at most."""
+    """Call this once an address has taken a connection, and before the key goes there.
+
+    It takes at most 1.5 s, and at most a sixth of the lease.
+    """
     if others := directory.doors_to_ask_again(addr):
         await Inquiry(directory, others).run(lambda _: None)

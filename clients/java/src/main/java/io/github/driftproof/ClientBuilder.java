@@ -216,7 +216,7 @@ public final class ClientBuilder {
       if (handlerThreads != null) {
         loop.startApart();
       }
-      var doors = new Doors(new Network(loop, access, trust, discover, datagrams), seconds);
+      var doors = new Doors(new Network(loop, access, trust, discover, datagrams, seconds));
       double limit = TimeUnit.MILLISECONDS.convert(connectTimeout) / 1e3;
       Waits.resultOrCancel(
           loop.submit(

@@ -53,10 +53,10 @@ public final class Doors {
 
   private double listedAt;
 
-  public Doors(Network network, double lease) {
+  public Doors(Network network) {
     this.network = network;
     directory = network.directory();
-    watch = new Watch(network, lease);
+    watch = new Watch(network, network.lease());
   }
 
   public Loop loop() {

@@ -68,6 +68,8 @@ public final class Inquiry {
   /** The client is running, and goes on even with no answer. */
   private final boolean again;
 
+  private final double askGap;
+
   private Runnable then;
   private Scope gap;
   private double askedAt = began;
@@ -99,11 +101,13 @@ public final class Inquiry {
     gap = scope.child();
     addrs.stream().distinct().map(Source::new).forEach(sources::add);
     enough = sources.size() > 1 && !again ? Math.min(sources.size() / 2 + 1, MOST_ANSWERS) : 0;
+    askGap = again ? Math.min(GAP, network.lease() / 6 / sources.size()) : GAP;
   }
 
   /**
    * Has a running client ask other doors in turn before its key goes to an address, until one that
-   * hears a leader has answered. That takes 1.5 s at most. It needs the loop's lock.
+   * hears a leader has answered. That takes at most 1.5 s, and at most a sixth of the lease. It
+   * needs the loop's lock.
    */
   static void askAgain(Network network, String addr, Runnable then) {
     List<String> others = network.directory().doorsToAskAgain(addr);
@@ -152,14 +156,14 @@ public final class Inquiry {
 
   private double dueFor(Source next) {
     double more = next.running > 0 ? ASK_AGAIN + 2 * pause : pause;
-    return askedAt + GAP + crowd + (enough > 0 && next.asks > 0 ? more : 0);
+    return askedAt + askGap + crowd + (enough > 0 && next.asks > 0 ? more : 0);
   }
 
   /** Says whether each address has had its chance, if the client can do with no answer. */
   private boolean givesUp(double now) {
     return enough == 0
         && sources.stream().allMatch(source -> source.asks > 0)
-        && (running == 0 || now >= askedAt + GAP);
+        && (running == 0 || now >= askedAt + askGap);
   }
 
   private void proceed() {

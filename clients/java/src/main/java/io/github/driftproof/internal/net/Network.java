@@ -15,18 +15,26 @@ import java.util.function.DoubleConsumer;
 
 /** What all connections of one client share. */
 public record Network(
-    Loop loop, Access access, Trust trust, Names names, Directory directory, boolean datagrams) {
+    Loop loop,
+    Access access,
+    Trust trust,
+    Names names,
+    Directory directory,
+    boolean datagrams,
+    double lease) {
   private static final int LONGEST_TRIP_MS = 400;
   private static final int TIMINGS = 3;
 
-  public Network(Loop loop, Access access, Trust trust, boolean discover, boolean datagrams) {
+  public Network(
+      Loop loop, Access access, Trust trust, boolean discover, boolean datagrams, double lease) {
     this(
         loop,
         access,
         trust,
         new Names(loop::help, new FreshResolver(InetAddress::getAllByName, System::nanoTime)),
         new Directory(access.addrs(), access.cluster(), discover, access::allows),
-        datagrams);
+        datagrams,
+        lease);
   }
 
   /** Measures the round trip to a door, which is infinite if it takes no connection. */

@@ -30,7 +30,8 @@ class TrustIT {
               new Trust(access),
               names,
               new Directory(access.addrs(), "", false, addr -> false),
-              true);
+              true,
+              10);
       var door = new Door(network, name + ":" + Access.portOf(access.addrs().get(0)), false);
       Door.Health health = Waits.result(loop.<Door.Health>submit(Loop.DIRECT, door::probe));
       return health == Door.Health.DEAD ? door.obstacle() : "";
