@@ -772,6 +772,6 @@ In an upgrade, the new release's workers start before `upgrade finish` if the ru
 
 | Test | What became of it |
 | --- | --- |
-| Eight cases of `TestTheKeyWaitsForEnoughAnswers` | **Weaker about starting, on purpose.** They demanded a start by way of a listed door, which was [the hole](bugs/two-revoked-nodes-get-a-new-clients-key.md). Seven now demand a refusal, each beside the same case with two revoked nodes |
+| Eight cases of `TestTheKeyWaitsForEnoughAnswers` | **Weaker about starting, on purpose.** They demanded a start by way of a listed door, which was [the hole](bugs/two-revoked-nodes-get-a-new-clients-key.md). Seven now demand a refusal, each beside the same case with two revoked nodes. So does the eighth, `ts/a` |
 | `ANewClientGoesBySignedBulletins` | It starts with one of three addresses silent, and no longer with one of two. The false bulletins now come from a given address, since no other is asked, and a second revoked node is listed in every case |
 | `TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey` | It waits for one more dial, and has a second case. It counts handshakes by their session tickets, since a check of the caller's own turns bulletins off |

@@ -25,6 +25,8 @@ Only the addresses that the client was given count. That deletes code in all fou
 
 A new client with TLS does not start while most of its addresses, or one of two, are silent, although other doors work. That is as in 0.6.0. No rule can have both, and the test has each such pair side by side.
 
+That includes plain operation, as an independent test showed: [a list that still names a replaced server](no-client-starts-after-a-server-is-replaced.md) keeps new clients out once one more server is stopped.
+
 ## Test
 
 `ANewClientGoesBySignedBulletins` in `clients/conformance` failed for all four clients without the fix. `TestTheKeyWaitsForEnoughAnswers` in `internal/client/dial` has the pairs.

@@ -171,7 +171,7 @@ func inEachOrder(t *testing.T, spec string, test func(*testing.T)) {
 func TestTheKeyWaitsForEnoughAnswers(t *testing.T) {
 	for starts, specs := range map[bool][]string{
 		true: {"ar", "arr", "aas", "aah", "aar", "aan", "aaas", "aaass", "pp", "ta", "tp", "ttaa", "aab", "tas"},
-		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "asss/a", "asss/at", "tsr", "ttsr", "ttsrr", "tsrr/t",
+		false: {"as", "ah", "asr", "ass", "aass", "an", "ab", "ts", "tn", "tb", "ps/a", "as/l", "ts/l", "ts/o", "ts/a", "asss/a", "asss/at", "tsr", "ttsr", "ttsrr", "tsrr/t",
 			// In each pair the client has the same inputs.
 			"as/a", "ts/t", "ah/a", "th/t", "an/a", "tn/t", "ab/a", "tb/t", "ass/a", "tss/t", "aass/a", "ttss/t", "as//a", "ts//t"},
 	} {
@@ -194,6 +194,19 @@ func TestKnownBugANewClientDoesNotStartBesideADeadAndASilentAddress(t *testing.T
 	var err error
 	synctest.Test(t, func(t *testing.T) { _, _, err = startAt(t, "aasr") })
 	knownbug.Expect(t, err != nil, "two of four addresses answer, and the client sends no key")
+}
+
+// The silent addresses are of servers that were replaced, and the door lists their successors. Revoked nodes could say the same.
+func TestKnownBugANewClientDoesNotStartAfterItsServersAreReplaced(t *testing.T) {
+	refused := 0
+	for _, spec := range []string{"asr/a", "ass/aa"} {
+		synctest.Test(t, func(t *testing.T) {
+			if _, _, err := startAt(t, spec); err != nil && strings.Contains(err.Error(), "too few addresses") {
+				refused++
+			}
+		})
+	}
+	knownbug.Expect(t, refused == 2, "most servers answer, but only one of them is given, and the client sends no key")
 }
 
 func TestANewClientMakesOneHandshake(t *testing.T) {
