@@ -775,3 +775,16 @@ In an upgrade, the new release's workers start before `upgrade finish` if the ru
 | Eight cases of `TestTheKeyWaitsForEnoughAnswers` | **Weaker about starting, on purpose.** They demanded a start by way of a listed door, which was [the hole](bugs/two-revoked-nodes-get-a-new-clients-key.md). Seven now demand a refusal, each beside the same case with two revoked nodes. So does the eighth, `ts/a` |
 | `ANewClientGoesBySignedBulletins` | It starts with one of three addresses silent, and no longer with one of two. The false bulletins now come from a given address, since no other is asked, and a second revoked node is listed in every case |
 | `TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey` | It waits for one more dial, and has a second case. It counts handshakes by their session tickets, since a check of the caller's own turns bulletins off |
+
+## Independent readings of the changes for 0.8.0
+
+A test that was independent of each change read the tests that it had altered. Those that are not listed here were judged as strict as before.
+
+| Test | What it no longer demands |
+| --- | --- |
+| `TestWrongWallClock`, `TestServersSoonSayThatTheirClocksHaveBeenPutBack` and `TestAClusterStopsOnceItsCertificatesHaveExpiredUntilTheyAreRenewed` | That a clock which is far ahead refuses an older peer, that the agreed time never goes back, and that a cluster stays stopped when most clocks are put back. Each pinned [a rule that was given up](certificate-expiry.md#following-corrected-clocks) |
+| `TestNoLocatorIsWrittenAndNoIndexEvictedBeforeVersion7`, and a case each in the tests of tight packing, carried names and publishes | What a node does at version 6, at which this release does not serve |
+| `TestOnlyTheFirstOfTwoHolders…` in the export | That a deleted bookmark is made again. A place with no bookmark is now refused |
+| `NoUpgradeConfirmsARepeatThatIsNotCompared` | That a new client's producer works at a door of 0.6.0. It may now be refused there. Release 0.7.1 has the rule as it was, with one more case |
+| The audit's and the lab's trims | They are forced, so they do not pass through the door's guard. The simulation's do |
+| `TestAServerThatWasReplacedUnderItsIDIsUnsure` | The case of a record that two processes share |

@@ -1,0 +1,48 @@
+# What independent tests found in the fixes for 0.8.0
+
+Each group of fixes for the faults of 0.7.0 went to a test that was independent of its author, on the real programs. So did most fixes for what those tests found.
+Each find has a file in [bugs](bugs), or a row in the README's known issues.
+
+## Release 0.7.0 itself
+
+| Part | Finds |
+| --- | --- |
+| The core under partitions and an upgrade with power cuts, with a record of 1.67 million events and about 550 faults | None |
+| Java, Python and TypeScript through recoveries, restores and refusals | A hang and a smaller fault |
+| Backups with SeaweedFS, evicted indexes and sets of five | Three ways for a backup to fail |
+
+## The fixes
+
+| Fixes | Finds at the first reading | At the second |
+| --- | --- | --- |
+| The export | 6 | None |
+| The archive and restores | 3 | 3 |
+| Retention and seeks | 6 | @RET@ |
+| Old disks | 7 | @DISK@ |
+| Clients and producers | 4 | @CLI@ |
+| Certificates, and release 0.7.1 | 4 | Read only |
+| Revoked nodes | 2 | Not tried |
+| Work while the archive is down | 1 | Not tried |
+
+Every group of fixes had a fault that its own tests and scripts had passed, and many were new with the fix. Three kinds came again and again.
+
+- **Advice is code.** An error that says "remove that rule", "discard what you have read" or "seek to N" was followed to the letter, and lost events. A test should paste the advice.
+- **A change of behaviour needs a version too.** A server that tells a corrected time changes no message's form, and still cut off the nodes of the earlier release.
+- **A fix on three small nodes says nothing of the second set or of millions of shards.** The guard of a rule crashed servers that had a storage set, and a note for each stream held up appends at full size.
+
+## Leads that nobody has followed
+
+All come from reading, unless they say otherwise.
+
+- A node whose clock has stepped past its peers' certificates, but not past its own, may not rejoin after a partition.
+- A leader of 0.7.0 beside nodes of 0.7.1 does not check the snapshots at `upgrade finish`.
+- A vouch may pass without `--above` once the marks on the votes have been cleared, and a server that has moved refuses to start if its record's path is no longer a mount point.
+- When an earlier backup undoes a trim, readers that began after the trim stay without those events.
+- A narrower rule need not name the groups that a wider one waits for.
+- A leftover `--new-folder` can give the export a bare mount point while its group has no saved position. A sound-looking mount point that 0.7 has marked passes for backups once its stray backup is deleted.
+- A replacement beside a lost object may hang while appends go on, and the searches of `comparesave.go` and `kept.go` still go into the archive.
+- If its only door is full, a Python worker keeps its shard and stores nothing, and a TypeScript consumer gets no page (seen once).
+- After an accepted loss, feeds report trimmed events that they had already delivered (seen in all four clients).
+- A partition that hides the new server lets `member replace` pass its check of the zones (seen once).
+- TypeScript workers of both releases sometimes lose leases of 2 to 5 s after an outage of the network (seen).
+- `clock.WithTimeout` counts on a clock that can freeze for most of its callers.
