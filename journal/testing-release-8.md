@@ -19,7 +19,7 @@ Each find has a file in [bugs](bugs), or a row in the README's known issues.
 | The archive and restores | 3 | 3 |
 | Retention and seeks | 6 | @RET@ |
 | Old disks | 7 | @DISK@ |
-| Clients and producers | 4 | @CLI@ |
+| Clients and producers | 4 | 2 |
 | Certificates, and release 0.7.1 | 4 | Read only |
 | Revoked nodes | 2 | Not tried |
 | Work while the archive is down | 1 | Not tried |

@@ -31,7 +31,7 @@ type inboxProducer struct {
 }
 
 type sentSoFar struct {
-	end         uint64 // of its furthest publish that had a running checksum
+	end         uint64 // of its furthest publish with a running checksum between two look-ups
 	sinceLookUp bool   // it has published since it was last answered
 }
 
@@ -56,7 +56,10 @@ func (e *earlierProducers) notePublish(to wire.ShardID, h *inbox.Head, end uint6
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p := inboxProducer{to, h.Producer.Sum}
-	e.put(p, sentSoFar{max(e.get(p).end, end), true})
+	if sent := e.get(p); sent.sinceLookUp { // or else the earlier end may be that of a producer which has failed since
+		end = max(end, sent.end)
+	}
+	e.put(p, sentSoFar{end, true})
 }
 
 // noteLookUp reports whether the asker is sure to compare all its repeats, and whether it may be a producer that is open at all.

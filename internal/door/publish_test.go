@@ -65,10 +65,13 @@ func TestAnEarlierClientConfirmsRepeatsOnlyIfItWillCompareThem(t *testing.T) {
 		want("with no running checksum", 1, 50, false)
 		e.notePublish(1, head, 60)
 		want("if another has come further", 1, 61, false)
+		e.notePublish(1, head, 60)
 		e.notePublish(1, head, 40)
 		want("in another inbox", 2, 50, false)
 		want("as far as it has sent", 1, 50, true)
 		want("a second time", 1, 50, false)
+		e.notePublish(1, head, 40)
+		want("as far as only a producer from before that look-up has sent", 1, 50, false)
 	}
 }
 
