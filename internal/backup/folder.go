@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -45,14 +46,33 @@ func touch(dir, name string) error {
 	return errors.Join(file.Close(), disk.Dir(dir).SyncDir("."))
 }
 
-// Renew makes a folder's two marks newer than its backups, so that a clean-up by age spares them. It does what it can.
-func Renew(dir, id string) {
+// Renew dates a folder's two marks just before its newest backup. A clean-up by age then spares them, and one by count spares the backup
+// first and the id next. It does what it can.
+func Renew(dir, id, newest string) {
+	taken, err := os.Stat(newest)
+	if err != nil {
+		return
+	}
 	_ = Mark(dir)
-	for _, name := range []string{FolderMark, id} {
-		if file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_TRUNC, 0); err == nil { // unlike Chtimes, that needs no ownership
-			_ = file.Close()
+	at := taken.ModTime()
+	for _, name := range []string{id, FolderMark} {
+		mark := filepath.Join(dir, name)
+		// Only a file's owner can choose its time. Another user can make it the present, and must then move the backup's past that.
+		if at = at.Add(-time.Millisecond); os.Chtimes(mark, at, at) != nil && truncate(mark) == nil {
+			if info, err := os.Stat(mark); err == nil && !info.ModTime().Before(taken.ModTime()) {
+				_ = os.Chtimes(newest, time.Time{}, info.ModTime().Add(time.Millisecond))
+			}
 		}
 	}
+}
+
+// truncate sets the time of an empty file too, which os.Truncate need not do.
+func truncate(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // MarkedUnasked reports whether a folder has no id, and a backup that is older than its mark. Release 0.7 marked any folder that

@@ -82,7 +82,7 @@ func (c backupCmd) Run(a *app) error {
 	} else if same, err := backup.HasFile(dir, id); !same {
 		return errors.Join(fmt.Errorf("%s has lost its file %s meanwhile, as when a share is unmounted, so take the backup again", dir, id), err)
 	}
-	backup.Renew(dir, id)
+	backup.Renew(dir, id, cmp.Or(c.File, dir))
 	return nil
 }
 

@@ -14,7 +14,7 @@ Once [backups no longer vouched for their folder](backup-that-0-6-0-left-under-a
 
 ## Fix
 
-Each backup ends by truncating both empty files, which sets their times and needs no ownership. It makes the first again if that is gone. A failure is ignored, since some shares change no file.
+Each backup ends by dating both empty files [just before itself](rotation-by-count-deletes-every-backup.md). It makes the first again if that is gone. A failure is ignored, since some shares change no file.
 
 ## Cost
 

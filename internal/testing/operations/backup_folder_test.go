@@ -119,6 +119,22 @@ func TestACleanUpByAgeSparesAFoldersMarks(t *testing.T) {
 	}
 }
 
+func TestAFoldersMarksAreOlderThanItsNewestBackup(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t, local.Config{Servers: 1}), t.TempDir()
+	put(t, c.client(), "orders", 1)
+	succeeds(t, c.command("backup", filepath.Join(dir, "first"), "--new-folder"))
+	newest := filepath.Join(dir, "second")
+	succeeds(t, c.command("backup", newest))
+	fails(t, c.command("backup", filepath.Join(dir, "third"), "--server", "9"), "no server 9")
+	times := ageFiles(t, dir)
+	for file, changed := range times {
+		if file != newest && !changed.Before(times[newest]) {
+			t.Errorf("a rotation by count would keep %s in place of the backup", file)
+		}
+	}
+}
+
 func TestAMarkThatRelease07PutBesideAStrayBackupShowsNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Servers: 1})
