@@ -17,12 +17,16 @@ const (
 	keptForks = 4
 	// endBytes hold a stream's next number and the log index of its last append.
 	endBytes = 16
+	// A whole piece of a note fills a snapshot's block.
+	notePieceEnds  = blockTarget / endBytes
+	notePieceBytes = notePieceEnds * endBytes
 )
 
-// forkEnds has the streams' ends at a log index, by id. It never changes, and a snapshot copies it in one piece.
+// forkEnds has the streams' ends at a log index, by id. It never changes, so snapshots share it.
 type forkEnds struct {
-	index uint64
-	ends  []byte
+	index  uint64
+	count  int
+	pieces [][]byte
 }
 
 // withPresentEnds returns what m.forks is to be after a recovery or a restore.
@@ -32,7 +36,7 @@ func (m *Machine) withPresentEnds() []forkEnds {
 		end := m.endOf(id)
 		ends = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(ends, end.next), end.lastAppend)
 	}
-	return slices.Concat(m.forks[max(len(m.forks)+1-keptForks, 0):], []forkEnds{{m.index, ends}})
+	return slices.Concat(m.forks[max(len(m.forks)+1-keptForks, 0):], []forkEnds{{m.index, m.shardCount, slices.Collect(slices.Chunk(ends, notePieceBytes))}})
 }
 
 // NextAt returns a stream's next number at a fork, or 0 if no note shows that.
@@ -41,19 +45,20 @@ func (l LogView) NextAt(id wire.ShardID, fork uint64) wire.Seq {
 	if i < 0 {
 		return 0
 	}
-	at, ends := int(id)*endBytes, l.forks[i].ends
-	if at >= len(ends) {
+	if int(id) >= l.forks[i].count {
 		return 1
-	} else if binary.LittleEndian.Uint64(ends[at+endBytes/2:]) > fork {
+	}
+	end := l.forks[i].pieces[id/notePieceEnds][id%notePieceEnds*endBytes:]
+	if binary.LittleEndian.Uint64(end[endBytes/2:]) > fork {
 		return 0
 	}
-	return wire.Seq(binary.LittleEndian.Uint64(ends[at:]))
+	return wire.Seq(binary.LittleEndian.Uint64(end))
 }
 
 func (b *epochBook) appendForkEnds(to []byte) []byte {
 	to = varint.Append(to, uint64(len(b.forks)))
 	for _, f := range b.forks {
-		to = appendBytes(varint.Append(to, f.index), f.ends)
+		to = varint.Append(varint.Append(to, f.index), uint64(f.count))
 	}
 	return to
 }
@@ -61,8 +66,30 @@ func (b *epochBook) appendForkEnds(to []byte) []byte {
 func (ld *loader) readForkEnds() {
 	d := ld.from
 	for range d.upTo(keptForks) {
-		f := forkEnds{d.upTo(math.MaxUint64), slices.Clone(d.bytes(math.MaxInt32))}
-		d.require(len(f.ends)%endBytes == 0, "the streams' ends at a fork are malformed")
-		ld.forks = append(ld.forks, f)
+		ld.forks = append(ld.forks, forkEnds{index: d.any(), count: int(d.upTo(math.MaxInt32))})
+	}
+}
+
+// forkPieces returns a snapshot's last items.
+func (m *Machine) forkPieces() [][]byte {
+	if !m.has(notedForks) { // a restore takes its note at any version, but the head then lists none
+		return nil
+	}
+	var pieces [][]byte
+	for _, f := range m.forks {
+		pieces = append(pieces, f.pieces...)
+	}
+	return pieces
+}
+
+func (ld *loader) loadForkPieces() {
+	d := ld.from
+	for i := range ld.forks {
+		f := &ld.forks[i]
+		for left := f.count; left > 0 && d.item(); left -= notePieceEnds {
+			piece := slices.Clone(d.bytes(notePieceBytes))
+			d.require(len(piece) == min(left, notePieceEnds)*endBytes, "the streams' ends at a fork are malformed")
+			f.pieces = append(f.pieces, piece)
+		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
 // are the head; the keys, retention rules, archived runs and stamps; the sets and their verdicts; the shards by id, a chunk to an
-// item; and the sessions by id. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
+// item; the sessions by id; and the pieces of the streams' ends at forks. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
 // Version 2 does not record the cluster's version. Later versions add sections to the head, and each is
 // written only once the cluster has that version.
 const (
@@ -55,6 +55,8 @@ type Snapshot struct {
 
 	slots, nextSlot sessionID
 	savedSessions   map[sessionID][]byte
+
+	forkPieces [][]byte
 }
 
 // savedChunk holds the old records of some of a chunk's shards, each as place u16, the index of the entry that
@@ -75,7 +77,7 @@ func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
 func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 	s := &Snapshot{m: m, format: min(max(m.version, version.First), snapshotVersion), index: m.index, head: m.appendHead(nil), extents: m.extents,
 		shards: m.shardCount, spare: m.spare,
-		slots: sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
+		slots: sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}, forkPieces: m.forkPieces()}
 	s.messages = appendMessages(appendMessages(nil, m.keys), m.rules)
 	s.archive, s.beforeArchive, s.messages = m.archive, len(s.messages), appendMessages(s.messages, m.stamps.latest)
 	ofSets, drained, large := m.setsMessages(backup)
@@ -95,7 +97,12 @@ func appendMessages[M proto.Message](dst []proto.Message, messages []M) []proto.
 }
 
 // NeedsMachine reports whether the next call of Next must be kept apart from Apply. Those that take long need not.
-func (s *Snapshot) NeedsMachine() bool { return len(s.copying) > 0 || s.detached == 0 }
+func (s *Snapshot) NeedsMachine() bool {
+	if s.recordsWritten() { // of so many pieces, one that is not the last is whole, so the next block does not close the snapshot
+		return len(s.forkPieces) <= keptForks
+	}
+	return len(s.copying) > 0 || s.detached == 0
+}
 
 // Next returns the next bytes of the snapshot, if any, in buf's memory if they fit, and whether they are the last.
 func (s *Snapshot) Next(buf []byte) (chunk []byte, done bool) {
@@ -135,7 +142,9 @@ func (s *Snapshot) Abort() {
 	}
 }
 
-func (s *Snapshot) written() bool {
+func (s *Snapshot) written() bool { return s.recordsWritten() && len(s.forkPieces) == 0 }
+
+func (s *Snapshot) recordsWritten() bool {
 	return s.head == nil && len(s.messages)+len(s.archive) == 0 && s.nextShard == s.shards && s.nextSlot == s.slots
 }
 
@@ -150,6 +159,8 @@ func (s *Snapshot) appendItem(b []byte) []byte {
 		s.detached, s.beforeArchive = max(s.detached-1, 0), max(s.beforeArchive-1, 0)
 	case s.nextShard < s.shards:
 		b = s.appendChunk(b)
+	case s.nextSlot == s.slots:
+		b, s.forkPieces = appendBytes(b, s.forkPieces[0]), s.forkPieces[1:]
 	default:
 		if saved, ok := s.savedSessions[s.nextSlot]; ok {
 			b = append(b, saved...)
