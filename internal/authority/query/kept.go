@@ -51,23 +51,29 @@ func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
 	switch {
 	case err != nil || req.GetFrom() <= uint64(lost): // only the rest of its last page was lost
 		return err
-	case lost == 0 && standing == state.Forked:
-		first := max(s.first, a.firstKept(s.id))
-		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore may have lost events of %q that the reader has had, and a trim has left nothing that says which. "+
-			"The cluster has no event below %d, so keep what you have of those, and check the last of them against their source: "+
-			"discard only the rest, and read on from %[2]d with the mark \"any\"", req.GetShard(), first)
 	case lost == 0:
-		var way string
-		if instead, _ := s.log.PastBackup(); instead != nil && standing == state.UnknownEpoch {
-			way = fmt.Sprintf(". %s, discard nothing yet, and repeat this read with the mark %s", ifOfAnotherRestore, epoch.FormatMark(instead))
-		}
-		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reader's place in %q comes from another cluster, or from a part of the log that this one has lost, "+
-			"so numbers below %d may now belong to other events: discard what you have read, and read the stream again with no mark%s", req.GetShard(), req.GetFrom(), way)
+		return unnumberedLoss(req, s.log, standing, max(s.first, a.firstKept(s.id)))
 	}
 	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore has lost events of %q that the reader has had, and numbers from %d on may now belong to others: "+
 		"discard those, and read on from %d with the mark \"any\"", req.GetShard(), lost, lost)
 	refusal.First = uint64(lost)
 	return refusal
+}
+
+// unnumberedLoss refuses a reader when nothing says which of its events were lost. It never advises discarding what has been trimmed.
+func unnumberedLoss(req *pb.ReadRequest, log state.LogView, standing state.Standing, first wire.Seq) error {
+	advice := "Check the address, or else discard what you have read, and read the stream again with no mark"
+	if first > 1 || standing == state.Forked {
+		advice = fmt.Sprintf("The cluster has no event below %d, so keep what you have of those, and check the last of them against their source: "+
+			"discard only the rest, and read on from %[1]d with the mark \"any\"", first)
+	}
+	if standing == state.Forked {
+		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore may have lost events of %q that the reader has had, and a trim has left nothing that says which. %s", req.GetShard(), advice)
+	} else if instead, _ := log.PastBackup(); instead != nil && standing == state.UnknownEpoch {
+		advice += fmt.Sprintf(". %s, discard nothing yet, and repeat this read with the mark %s", ifOfAnotherRestore, epoch.FormatMark(instead))
+	}
+	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reader's place in %q comes from another cluster, or from a part of the log that this one has lost, "+
+		"so numbers below %d may now belong to other events. %s", req.GetShard(), req.GetFrom(), advice)
 }
 
 // checkUnmarked is checkMark for a reader that may be of any epoch.

@@ -109,7 +109,8 @@ func (f *feedPage) pastFork(had *pb.LogMark, fork uint64) error {
 
 // lostPosition refuses a position of a lost history, of which no part is known to be this one's.
 func lostPosition(ofGroup bool) error {
-	advice := "Start the feed again, and undo what it has delivered so far"
+	advice := "Start the feed again, and undo what it has delivered so far, but not what has been trimmed since, which the cluster cannot give again: " +
+		"keep each stream's events below its first number, and check the last of them against their source"
 	if ofGroup {
 		advice = groupGoesOn + "A consumer that keeps its own positions must clear those and its tables, and so loses what has been trimmed"
 	}
