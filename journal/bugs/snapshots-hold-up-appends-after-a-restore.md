@@ -20,6 +20,8 @@ The head has only each note's index and count. A note never changes, so a snapsh
 
 The format of version 8 changed before its release. A note still takes 16 bytes for each stream.
 
+In one run on a busy machine, with 16 million shards and one restore, the longest append during `verify` took 16 ms, and a server used 322 MB in place of over 1 GB. During two backups it took 135 and 64 ms, against 24 ms before the restore. Those backups have 272 MB in place of 16 MB, but the wait has not been traced.
+
 ## Test
 
 `TestASnapshotWritesTheNotesInSmallBlocksWithoutTheMachine` in `internal/authority/state`.
