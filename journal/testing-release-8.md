@@ -17,8 +17,8 @@ Each find has a file in [bugs](bugs), or a row in the README's known issues.
 | --- | --- | --- |
 | The export | 6 | None |
 | The archive and restores | 3 | 3 |
-| Retention and seeks | 6 | @RET@ |
-| Old disks | 7 | @DISK@ |
+| Retention and seeks | 6 | 3 |
+| Old disks | 7 | 1, and a known case was shown |
 | Clients and producers | 4 | 2 |
 | Certificates, and release 0.7.1 | 4 | Read only |
 | Revoked nodes | 2 | Not tried |
@@ -45,4 +45,8 @@ All come from reading, unless they say otherwise.
 - After an accepted loss, feeds report trimmed events that they had already delivered (seen in all four clients).
 - A partition that hides the new server lets `member replace` pass its check of the zones (seen once).
 - TypeScript workers of both releases sometimes lose leases of 2 to 5 s after an outage of the network (seen).
+- A node takes an old run's name whenever the archive lists the copy of its index, so it may drop a last copy if only the object is lost.
+- With 16 million shards and one restore, an append waited 135 ms during a backup (seen once, on a busy machine). A test of five recoveries in a row once timed out after a vouch. Neither was traced.
+- A stopped group that had caught up had 2 of 20 resizes fail (seen, and not traced).
+- A wrong step of the clocks from before `upgrade finish` counts at once at the finish.
 - `clock.WithTimeout` counts on a clock that can freeze for most of its callers.

@@ -12,7 +12,7 @@ import (
 
 // guardOf returns the query that says which readers a command would stop, or nil if it deletes no event or is forced.
 func guardOf(req *pb.Request) *pb.Request {
-	if trim := req.GetTrim(); trim != nil && !trim.GetForce() {
+	if trim := req.GetTrim(); trim.GetBefore() > 0 && !trim.GetForce() {
 		return &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{Shard: trim.GetShard(), UnreadBefore: trim.GetBefore()}}}
 	} else if rule := req.GetPutRetention(); rule != nil && !rule.GetForce() {
 		return &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{Trial: rule}}}

@@ -50,11 +50,12 @@ func TestALocalRunIsReclaimedBeforeTheArchiveIsAsked(t *testing.T) {
 		t.Fatal("it has no local run")
 	}
 	o.history.trimAll()
-	answer, ended := make(chan struct{}), make(chan error)
+	answer, ended := make(chan struct{}), make(chan struct{})
 	o.bucket.beforeGet.Store(new(func(string) { <-answer }))
 	defer func() { close(answer); <-ended }()
 	go func() {
-		ended <- o.tidy(Trims{First: o.history.first, Last: o.history.lastTrim(), Lead: true}, JobReclaim)
+		defer close(ended)
+		_ = o.tidy(Trims{First: o.history.first, Last: o.history.lastTrim(), Lead: true}, JobReclaim) // the silent store may fail it
 	}()
 	for deadline := time.Now().Add(time.Minute); o.countRuns(hasEvents) > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
