@@ -22,13 +22,13 @@ A client that may have missed a revocation asks another door for its bulletin, b
 Such a connection costs another door one bulletin, about 320 µs by the simulation's costs, and the client two round trips. If the doors that it asks are silent, it waits 0.6 s in Go and 1.5 s in the others, or [a sixth of its lease](asking-again-costs-short-leases-after-an-outage.md) if that is less.
 Go's workers pay that after a second with no door, as a dead gateway's crowd does when it reconnects at leisure. The simulation of storms does not model it. A move to a standby is as before. Go reads the clock once more for each input, to notice a pause, which takes 38 ns.
 
-We ran `doors-fail` with TLS on 32 cores, three times each in turn, at e11d91fd and at release 0.7.0 (93bd355b). Neither lost a healthy lease.
+We ran `doors-fail` with TLS on 32 cores, three times each in turn, at 9af59163 and at release 0.7.0 (93bd355b). Neither lost a healthy lease.
 
 | Commit | Run | Longest wait, ms | p99, ms | Steal |
 | --- | --- | --- | --- | --- |
-| e11d91fd | 1 | 3,210 | 260 | 3% |
-| e11d91fd | 2 | 797 | 58 | 0.07% |
-| e11d91fd | 3 | 1,802 | 98 | 0.13% |
+| 9af59163 | 1 | 3,210 | 260 | 3% |
+| 9af59163 | 2 | 797 | 58 | 0.07% |
+| 9af59163 | 3 | 1,802 | 98 | 0.13% |
 | 93bd355b | 1 | 3,058 | 364 | 9.9% |
 | 93bd355b | 2 | 952 | 68 | 0.16% |
 | 93bd355b | 3 | 760 | 76 | 0.06% |
