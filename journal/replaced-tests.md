@@ -788,3 +788,9 @@ A test that was independent of each change read the tests that it had altered. T
 | `NoUpgradeConfirmsARepeatThatIsNotCompared` | That a new client's producer works at a door of 0.6.0. It may now be refused there. Release 0.7.1 has the rule as it was, with one more case |
 | The audit's and the lab's trims | They are forced, so they do not pass through the door's guard. The simulation's do |
 | `TestAServerThatWasReplacedUnderItsIDIsUnsure` | The case of a record that two processes share |
+
+## A read at the fork of a stream that was trimmed whole
+
+Seed 63 of `TestSeeds` failed once with "a read of named/c from 75 with no mark could skip events". The stream had been trimmed whole before its backup, and 75 was its first number after the only restore, so that read skips nothing.
+`checkAtFork` still demanded a refusal there, which was right only while [nothing recorded a stream's end at a fork](bugs/steps-after-a-restore-discard-a-trimmed-streams-rows.md).
+It now demands that such a read succeeds. It also demands of every stream that a read from the next number is refused, which is the one that could skip an event, and which it did not check before.

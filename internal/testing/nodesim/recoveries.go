@@ -110,10 +110,8 @@ func (w *world) noteGrowth(c *driftproof.Client) {
 // checkAtFork takes the first event of a stream after a recovery or a restore. forkedBefore says that the history may have an earlier fork.
 func (w *world) checkAtFork(c *driftproof.Client, shard string, first seq, forkedBefore bool) {
 	ctx := context.Background()
-	info, err := c.Describe(ctx, shard)
-	w.must(err, "describing a restored shard")
 	reached, known := w.recoveries.grownPast[shard]
-	due := first > 1 && (info.First == first || known && first > reached || !forkedBefore && w.forkIsGuess())
+	due := first > 1 && (known && first > reached || !forkedBefore && w.forkIsGuess())
 	read := func(mark string) error {
 		for e, err := range c.Read(ctx, shard, driftproof.ReadOptions{From: first, Mark: mark}) {
 			if err == nil && string(e.Data) != "new" {
@@ -123,12 +121,20 @@ func (w *world) checkAtFork(c *driftproof.Client, shard string, first seq, forke
 		}
 		return errors.New("there is none")
 	}
-	if err = read(""); (due || forkedBefore) && errors.Is(err, driftproof.ErrWrongCluster) {
+	err := read("")
+	if (due || forkedBefore) && errors.Is(err, driftproof.ErrWrongCluster) {
 		err = read("any")
 	} else if due {
 		w.failf("a read of %s from %d with no mark could skip events, and gave %v", shard, first, err)
 	}
 	w.must(err, "reading a new event")
+	err = nil
+	for _, err = range c.Read(ctx, shard, driftproof.ReadOptions{From: first + 1}) {
+		break
+	}
+	if !errors.Is(err, driftproof.ErrWrongCluster) {
+		w.failf("a read of %s from %d with no mark could skip the event before it, and gave %v", shard, first+1, err)
+	}
 	if _, err := c.Admin().Forced().Trim(ctx, shard, first+1); !needsMark(err) {
 		w.failf("a trim of %s with no mark could be meant for lost events, and gave %v", shard, err)
 	}
