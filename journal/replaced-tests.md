@@ -793,4 +793,7 @@ A test that was independent of each change read the tests that it had altered. T
 
 Seed 63 of `TestSeeds` failed once with "a read of named/c from 75 with no mark could skip events". The stream had been trimmed whole before its backup, and 75 was its first number after the only restore, so that read skips nothing.
 `checkAtFork` still demanded a refusal there, which was right only while [nothing recorded a stream's end at a fork](bugs/steps-after-a-restore-discard-a-trimmed-streams-rows.md).
-It now demands that such a read succeeds. It also demands of every stream that a read from the next number is refused, which is the one that could skip an event, and which it did not check before.
+It now demands that such a read succeeds, unless there was an earlier or a guessed fork. It also demands of every stream that a read from the next number is refused, which is the one that could skip an event, and which it did not check before.
+
+An independent reading agreed that the product was right, and found the check **looser in one case.** After an earlier recovery, a stream that was trimmed whole and is not known to have grown since may now get either answer, as one that was not trimmed always could.
+To demand the right one, the simulation must learn each stream's end at the earliest fork.
