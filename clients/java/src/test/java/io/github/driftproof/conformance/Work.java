@@ -54,7 +54,7 @@ final class Work {
 
   void count(Client client, Lease lease, Command command) throws InterruptedException {
     failAtFirst(command);
-    if (command.shard != null) {
+    if (!command.shard.isEmpty()) {
       client
           .read(command.shard)
           .forEach(e -> compute(TimeUnit.MILLISECONDS.toNanos(command.eventMs)));
