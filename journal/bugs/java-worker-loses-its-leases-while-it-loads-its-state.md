@@ -30,3 +30,7 @@ With 200 bytes and 10 KB, the difference was within the noise.
 ## Test
 
 `HandlersThatReadCostNoLease` in clients/conformance, which Java and Python failed.
+
+## What is left
+
+**It is open again.** `HandlersThatReadCostNoLease` failed for Java in one of three runs, beside the other languages' tests: the worker lost its shards. That is not traced. The rule is an expected failure for Java, and binds the other three clients as before.
