@@ -12,6 +12,8 @@ import (
 type client interface {
 	// acquire waits for a shard, in each session.
 	acquire(shard string)
+	// join takes shards of the pool, in each session, and releases each as soon as it is recalled.
+	join(pool string)
 	// kill stops the client without a word, and closes its sockets.
 	kill()
 	// pause stops it for a time. What arrives meanwhile waits.
@@ -30,6 +32,7 @@ type lease interface {
 type owner interface {
 	// granted returns the value by which later calls name the lease.
 	granted(shard string, id wire.ShardID, token wire.Token, l lease) *grant
+	released()
 	lost(*grant)
 	suspended()
 	resumed()
@@ -38,4 +41,6 @@ type owner interface {
 }
 
 // newClient starts a client. A warm one has known the cluster before, and so does not ask what is revoked.
-func (w *world) newClient(o owner, hasUDP, warm bool) client { return w.newGoClient(o, hasUDP, warm) }
+func (w *world) newClient(o owner, via *thinLink, hasUDP, warm bool) client {
+	return w.newGoClient(o, via, hasUDP, warm)
+}

@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// Each worker has a client, a session and one shard of its own. Events fall due whatever the service does. Those that the
+// Each worker has a client, a session and one shard of its own, or its part of a pool. Events fall due whatever the service does. Those that the
 // client does not take wait in their shard's backlog, and go as one batch.
 const (
 	offerEvery = 500 * time.Microsecond
@@ -21,7 +22,8 @@ const (
 	// No path carries an event of this size.
 	largeEvent = 16 << 10
 	// victims is how many workers a fault strikes.
-	victims = 10
+	victims  = 10
+	poolName = "pool"
 )
 
 type fleet struct {
@@ -53,7 +55,37 @@ func (w *world) makeEvents() {
 	for i := range w.events {
 		w.events[i] = fmt.Appendf(nil, `________{"parcel":"%016x%016x","depot":%d,"status":"in transit","note":"%s"}`,
 			w.rand.Uint64(), w.rand.Uint64(), w.rand.IntN(3000), strings.Repeat("scan ", 22))
+		if w.config.EventSize > 0 {
+			w.events[i] = make([]byte, w.config.EventSize)
+			w.scramble(w.events[i])
+		}
 	}
+}
+
+// scramble keeps an event from being compressed.
+func (w *world) scramble(event []byte) {
+	for ; len(event) >= 8; event = event[8:] {
+		binary.LittleEndian.PutUint64(event, w.rand.Uint64())
+	}
+}
+
+func (w *world) makePool() {
+	if w.config.Pool == 0 {
+		return
+	}
+	for range w.shardCount() {
+		w.shards = append(w.shards, &shard{})
+	}
+	d, spec := w.doorAt[w.serverAddrs[0]], &pb.PoolSpec{Name: poolName, Shards: uint32(len(w.shards)), ByCount: true}
+	d.spawn(func() { d.forward(&conn{}, &pb.Request{Body: &pb.Request_PutPool{PutPool: spec}}, func([]byte) {}) })
+}
+
+// shardCount returns how many there are once all planned workers have started.
+func (w *world) shardCount() int {
+	if w.config.Pool > 0 {
+		return w.scaled(w.config.Pool)
+	}
+	return w.size
 }
 
 // grow starts workers at even times, until the fleet has that many.
@@ -63,9 +95,17 @@ func (w *world) grow(to int, over time.Duration, warm bool) {
 	for i := range more {
 		w.after(over*time.Duration(i)/time.Duration(more), func() {
 			k := &worker{world: w}
-			k.client = w.newClient(k, w.rand.Float64() >= w.config.WithoutUDP, warm)
-			k.client.acquire(strconv.Itoa(len(w.shards)))
-			w.workers, w.shards = append(w.workers, k), append(w.shards, &shard{})
+			var via *thinLink
+			if share := w.config.ThinLink.Workers; share > 0 && w.rand.Float64() < share {
+				via = w.thin
+			}
+			k.client = w.newClient(k, via, w.rand.Float64() >= w.config.WithoutUDP, warm)
+			if w.workers = append(w.workers, k); w.config.Pool > 0 {
+				k.client.join(poolName)
+			} else {
+				k.client.acquire(strconv.Itoa(len(w.shards)))
+				w.shards = append(w.shards, &shard{})
+			}
 		})
 	}
 	w.size = max(w.size, to)
@@ -77,7 +117,7 @@ func (w *world) offer() {
 	if len(w.shards) == 0 {
 		return
 	}
-	rate := float64(w.rate*len(w.shards)) / float64(w.size*w.config.Scale)
+	rate := float64(w.rate*len(w.shards)) / float64(w.shardCount()*w.config.Scale)
 	for w.owed += rate * offerEvery.Seconds(); w.owed >= 1; w.owed-- {
 		place := w.rand.Float64()
 		if w.config.Skew != 0 {
@@ -112,12 +152,17 @@ func (w *world) sendBacklog(s *shard) {
 	g, first := s.grants[len(s.grants)-1], w.rand.IntN(longestBacklog+1-s.backlog)
 	binary.LittleEndian.PutUint64(w.events[first], g.nextTag())
 	events := w.events[first : first+s.backlog]
+	if w.config.EventSize > 0 {
+		events = events[:1]
+	}
 	if w.config.Large > 0 && w.rand.Float64() < w.config.Large {
 		events = slices.Concat([][]byte{slices.Concat(events[0], make([]byte, largeEvent))}, events[1:])
 	}
 	if g.lease.append(g.nextTag(), events) {
-		g.pending.push(batch{dueAt: s.since, events: s.backlog})
-		s.backlog = 0
+		g.pending.push(batch{dueAt: s.since, events: len(events)})
+		if s.backlog -= len(events); w.config.EventSize > 0 {
+			w.scramble(events[0])
+		}
 	}
 }
 
@@ -135,12 +180,12 @@ func (w *world) strikeWorkers(strike func(client)) {
 }
 
 func (k *worker) granted(name string, id wire.ShardID, token wire.Token, l lease) *grant {
-	number, _ := strconv.Atoi(name)
+	number, _ := strconv.Atoi(strings.TrimPrefix(name, poolName+"/"))
 	s := k.shards[number]
 	g := k.newGrant(k, s, id, token, l)
 	if len(s.grants) == 0 {
 		k.add(Started, 1)
-		if k.up++; k.up == k.size {
+		if k.up++; k.up == k.shardCount() {
 			k.report.UpAfter = k.now - k.began
 		}
 	}
@@ -151,6 +196,8 @@ func (k *worker) granted(name string, id wire.ShardID, token wire.Token, l lease
 	k.checkSoleHolder(g)
 	return g
 }
+
+func (k *worker) released() { k.add(Releases, 1) }
 
 func (k *worker) lost(*grant) {
 	if k.struck {
@@ -198,7 +245,7 @@ func (w *world) noteUnfinished() {
 			}
 		}
 	}
-	if w.up < w.size {
+	if w.up < w.shardCount() {
 		r.UpAfter = 0
 	}
 }

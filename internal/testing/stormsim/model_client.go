@@ -21,11 +21,13 @@ type goClient struct {
 	*world
 	owner  owner
 	random *rand.Rand
+	via    *thinLink // or nil
 	dead   bool
 
 	core    *holder.Core // nil until the first connection
 	session *holder.Session
 	shards  []string
+	pool    string
 
 	advancedAt, wakeAt, pausedTo time.Duration
 	to                           *conn // for the staged frames
@@ -35,8 +37,8 @@ type goClient struct {
 	sender
 }
 
-func (w *world) newGoClient(o owner, hasUDP, warm bool) *goClient {
-	c := &goClient{world: w, owner: o, random: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), wakeAt: never}
+func (w *world) newGoClient(o owner, via *thinLink, hasUDP, warm bool) *goClient {
+	c := &goClient{world: w, owner: o, via: via, random: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), wakeAt: never}
 	c.hasUDP, c.warm = hasUDP, warm
 	c.beginDialing()
 	return c
@@ -54,6 +56,9 @@ func (c *goClient) openSession() {
 	c.session = c.core.Open(wire.Secret(c.random.Uint64()|1), c.config.Lease, "", nil)
 	for _, shard := range c.shards {
 		c.session.Acquire(shard, true, nil)
+	}
+	if c.pool != "" {
+		c.session.Join(c.pool, func(error) {})
 	}
 }
 
@@ -100,6 +105,8 @@ func (c *goClient) acquire(shard string) {
 		c.do(func() { c.session.Acquire(shard, true, nil) })
 	}
 }
+
+func (c *goClient) join(pool string) { c.pool = pool }
 
 func (c *goClient) kill() {
 	c.dead = true
@@ -154,6 +161,10 @@ func (c *goClient) Happened(e holder.Event) {
 	case holder.Granted:
 		l := e.Lease.Owner.(*goLease)
 		l.grant = c.owner.granted(l.Shard, l.ID, l.Token, l)
+	case holder.Recalled:
+		c.after(0, func() { c.do(e.Lease.Release) })
+	case holder.Released:
+		c.owner.released()
 	case holder.Lost:
 		c.owner.lost(e.Lease.Owner.(*goLease).grant)
 	case holder.Suspended:

@@ -57,7 +57,7 @@ func (c *goClient) takePass() {
 }
 
 func (c *goClient) post(to *door, p *packet) {
-	if p.ticket = c.ticket; c.hasUDP {
+	if p.ticket, p.via = c.ticket, c.via; c.hasUDP {
 		to.post(p)
 	}
 }

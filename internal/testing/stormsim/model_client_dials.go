@@ -61,7 +61,9 @@ func (c *goClient) open(addr string, why purpose, proceed func() bool, note func
 		}
 	}
 	raw.take = func(frames []frame) {
-		over = true
+		if over = true; c.via != nil {
+			raw.up, raw.down = &tcpStream{link: c.via, window: firstWindow}, &tcpStream{link: c.via, window: firstWindow}
+		}
 		welcomed := c.finder.Simulated(addr, frames[len(frames)-1].welcome, began, 2*oneWay)
 		c.sockets = append(c.sockets, socket{welcomed, raw})
 		done(welcomed, nil)

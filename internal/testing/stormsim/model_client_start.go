@@ -22,11 +22,11 @@ const (
 // beginDialing gives a warm client the gateways, and any other the servers.
 func (c *goClient) beginDialing() {
 	given := c.serverAddrs
-	if c.warm && len(c.gatewayAddrs) > 0 {
+	if (c.warm || c.config.Uplink > 0) && len(c.gatewayAddrs) > 0 {
 		given = c.gatewayAddrs
 	}
 	// With a Dialer of its own, a Finder looks up no names.
-	c.finder = dial.NewFinder(dial.Config{Addrs: given, Cluster: cluster, Clock: &c.loop, Rand: c.random,
+	c.finder = dial.NewFinder(dial.Config{Addrs: given, NoDiscovery: c.config.Uplink > 0, Cluster: cluster, Clock: &c.loop, Rand: c.random,
 		Access: dial.Access{Dialer: func(context.Context, string) (net.Conn, error) { return nil, errAbsent }}})
 	q := c.finder.NewInquiry()
 	connect := func() {

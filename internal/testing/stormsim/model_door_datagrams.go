@@ -32,6 +32,7 @@ type path struct {
 	net.Conn // nil: the door's queues only compare their senders
 	bundler.Account
 	peer     func(packet)
+	via      *thinLink
 	number   uint32 // of its opening
 	replaced bool
 	passed   uint32
@@ -75,7 +76,7 @@ func (d *door) takeRenewal(p *packet) {
 	r := &pb.Request{ByDatagram: true, Body: &pb.Request_Renew{Renew: p.renewal}}
 	d.upstream.Renewals.AddDatagram(p.ticket, r, func(response []byte) {
 		if wire.CodeOf(response) != pb.Code_CODE_UNAVAILABLE {
-			d.answerDatagram(p.from, packet{kind: ofRenewal, renewal: p.renewal, response: bytes.Clone(response)})
+			d.answerDatagram(p.from, p.via, packet{kind: ofRenewal, renewal: p.renewal, response: bytes.Clone(response)})
 		}
 	})
 }
@@ -94,7 +95,7 @@ func (d *door) takeCall(p *path, call datagram.Call) {
 func (d *door) sendFrame(p *path, t wire.Type, appendBody func([]byte) []byte) {
 	reply := p.reply(datagram.AppendFrame(nil, t, appendBody))
 	reply.reply.Highest, reply.reply.Held = 0, 0
-	d.answerDatagram(p.peer, reply)
+	d.answerDatagram(p.peer, p.via, reply)
 }
 
 func (d *door) queueOpening(p *packet) {
@@ -124,11 +125,11 @@ func (d *door) openPath(p *packet) {
 		if d.charge(d.costs.Opening); old != nil {
 			old.replaced = true
 		}
-		d.paths[p.ticket] = &path{peer: p.from, number: p.number}
+		d.paths[p.ticket] = &path{peer: p.from, via: p.via, number: p.number}
 		d.countInUse(0)
 	}
 	if opened := d.paths[p.ticket]; opened.number == p.number {
-		d.answerDatagram(p.from, packet{kind: ofOpening, path: opened})
+		d.answerDatagram(p.from, p.via, packet{kind: ofOpening, path: opened})
 	}
 }
 
@@ -141,7 +142,7 @@ func (d *door) takeOnPath(p *packet) {
 		d.takeCall(to, call)
 	}
 	if to.passed = p.number; len(p.appends)+len(p.calls) == 0 {
-		d.answerDatagram(to.peer, to.reply(datagram.AppendFrame(nil, wire.TypeProbed, d.health().AppendTo)))
+		d.answerDatagram(to.peer, to.via, to.reply(datagram.AppendFrame(nil, wire.TypeProbed, d.health().AppendTo)))
 	}
 	if len(p.appends) == 0 {
 		return
@@ -185,7 +186,7 @@ func (o pathOutlet) Deliver(answers []bundler.Answer) {
 	}
 	send := func(share []packet) {
 		for _, p := range share {
-			d.answerDatagram(p.path.peer, p)
+			d.answerDatagram(p.path.peer, p.path.via, p)
 		}
 	}
 	for n := d.scaled(readShare); len(replies) > n; replies = replies[n:] {

@@ -54,6 +54,9 @@ type sent struct {
 func (d *door) linkTo(s *server) {
 	l := &link{door: d, server: s}
 	l.up = [2]*pipe{newPipe(d.process, s.process, func() { l.doorEnded = true }), newPipe(d.process, s.process, nil)}
+	if d.server == nil { // TCP keeps the uplink's own queue short, so only the bundles wait
+		l.up[0].perSecond = d.config.Uplink
+	}
 	l.down = [2]*pipe{newPipe(s.process, d.process, func() { d.takeTopology(l, nil) }), newPipe(s.process, d.process, nil)}
 	d.links, s.links = append(d.links, l), append(s.links, l)
 }

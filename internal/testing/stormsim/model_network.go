@@ -11,8 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// A model of the network and the kernel's sockets. Every packet takes the same time, and only a full queue drops one.
-// Nothing is encrypted. It leaves out bandwidth, loss on the way, zones and side connections.
+// A model of the network and the kernel's sockets. Every packet takes the same time, and only a full queue drops one,
+// unless it crosses a thin link or a gateway's uplink. Nothing is encrypted. It leaves out zones and side connections.
 const (
 	oneWay = 100 * time.Microsecond
 	// A door's kernel holds so many datagrams, connections that are not accepted yet, and unread bytes of one connection.
@@ -24,6 +24,8 @@ type pipe struct {
 	from, to *process
 	// ended runs in the receiver once the sender has died.
 	ended func()
+	// perSecond bounds its bytes, unless it is 0.
+	perSecond int
 
 	staged    []message
 	arrivesAt time.Duration
@@ -56,7 +58,14 @@ func (p *pipe) send(bytes int, take func()) {
 
 func (p *pipe) flush() {
 	p.from.charge(p.from.costs.Message)
-	p.transmit(p.staged...)
+	if p.perSecond == 0 {
+		p.transmit(p.staged...)
+	} else {
+		for _, m := range p.staged {
+			p.arrivesAt = max(p.arrivesAt, p.from.time()) + timeFor(m.bytes, p.perSecond)
+			p.transmit(m)
+		}
+	}
 	p.staged = nil
 }
 
@@ -115,6 +124,7 @@ type conn struct {
 	net.Conn // nil: the door's queues only compare their senders
 	door     *door
 	purpose  purpose
+	up, down *tcpStream // nil unless it crosses the thin link
 
 	// These are the client's. It hears nothing once it has closed its end.
 	take   func([]frame)
@@ -164,12 +174,18 @@ func (c *conn) sendSYN(timeout time.Duration, connected func()) {
 }
 
 func (c *conn) toClient(sentAt time.Duration, take func()) {
-	c.arrivesAt = max(c.arrivesAt, sentAt+oneWay)
-	c.door.at(c.arrivesAt, func() {
+	arrive := func() {
 		if !c.closed {
 			take()
 		}
-	})
+	}
+	if c.down == nil {
+		c.arrivesAt = max(c.arrivesAt, sentAt+oneWay)
+		c.door.at(c.arrivesAt, arrive)
+	} else {
+		c.arrivesAt = max(c.arrivesAt, sentAt)
+		c.door.at(c.arrivesAt, func() { c.down.write(0, arrive) })
+	}
 }
 
 // write sends the door one record.
@@ -177,10 +193,15 @@ func (c *conn) write(frames []frame) {
 	d := c.door
 	d.add(Packets, 1)
 	c.unreadBytes += sizeOf(frames)
-	d.after(oneWay, func() {
+	arrive := func() {
 		c.unread.push(frames)
 		d.noteReady(c)
-	})
+	}
+	if c.up == nil {
+		d.after(oneWay, arrive)
+	} else {
+		c.up.write(sizeOf(frames), arrive)
+	}
 }
 
 func (c *conn) close() {
@@ -195,6 +216,7 @@ type packet struct {
 	kind packetKind
 	// from is the client's socket, and ticket names its pass.
 	from   func(packet)
+	via    *thinLink // or nil
 	ticket datagram.Ticket
 
 	renewal  *pb.RenewRequest
@@ -219,7 +241,7 @@ const (
 // post sends the door a datagram.
 func (d *door) post(p *packet) {
 	d.add(Packets, 1)
-	d.after(oneWay, func() {
+	d.cross(p.via, len(p.appends), d.now, func() {
 		if d.port.len() < d.scaled(portRoom) {
 			d.port.push(p)
 			d.poll()
@@ -229,7 +251,7 @@ func (d *door) post(p *packet) {
 	})
 }
 
-func (d *door) answerDatagram(to func(packet), p packet) {
+func (d *door) answerDatagram(to func(packet), via *thinLink, p packet) {
 	d.charge(d.costs.DatagramOut)
-	d.at(d.time()+oneWay, func() { to(p) })
+	d.cross(via, len(p.reply.Frames), d.time(), func() { to(p) })
 }

@@ -29,7 +29,9 @@ const (
 	Handshakes                 // that doors have paid for
 	Moves                      // changes of a client's active connection
 	Dropped                    // by a door's full queues
+	LinkLosses                 // packets that the thin link has lost
 	Started                    // workers that have got their first lease
+	Releases                   // of recalled leases
 	Suspensions                // of healthy workers' sessions
 	LostLeases                 // of healthy workers
 	Elections                  // and handovers
@@ -39,7 +41,7 @@ const (
 )
 
 var counterNames = [ServerCPU]string{"offered", "confirmed", "shed", "packets", "appends", "renewals", "probes", "doubts", "path probes",
-	"openings", "dials", "handshakes", "moves", "dropped", "started", "suspended", "lost", "elections"}
+	"openings", "dials", "handshakes", "moves", "dropped", "link losses", "started", "released", "suspended", "lost", "elections"}
 
 // A Span is what happened in some seconds.
 type Span struct {
@@ -114,7 +116,7 @@ func (r *Report) Summary() string {
 
 func ms(d time.Duration) string { return fmt.Sprintf("%.0f", d.Seconds()*1000) }
 
-// WriteTable writes a row for each so many seconds. Its counts are for one second, except for the last four, which are sums.
+// WriteTable writes a row for each so many seconds. Its counts are for one second, except for the last five, which are sums.
 func (r *Report) WriteTable(to io.Writer, seconds int) error {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(w, "second\tp50 ms\tp99 ms\tmax ms\tservers\tgateways\t")

@@ -52,6 +52,15 @@ var Storms = []Storm{
 	{"newcomers", "the fleet doubles within 5 s", 32_000, 5333, func(c *Config, workers, rate int) {
 		c.Steps = []Step{{Seconds: 2, Workers: workers, Rate: rate}, {Seconds: 20, Workers: 2 * workers, JoinOver: 5 * time.Second, Rate: 2 * rate}}
 	}},
+	{"full-link", "a fifth of the workers share a link that has room for a third of their packets", 16_000, 480_000, func(c *Config, workers, rate int) {
+		c.Cores, c.GatewayCores = 8, 32
+		c.ThinLink = ThinLink{Workers: 0.2, Packets: 2 * rate / 5 / 3, Queue: 50 * time.Millisecond}
+		c.Steps = []Step{{Seconds: 2, Workers: workers, Rate: rate / 6}, {Seconds: 15, Workers: workers, Rate: rate}, {Seconds: 5, Workers: workers, Rate: rate / 6}}
+	}},
+	{"recall", "the workers fill a gateway's uplink of 40 Mbit/s, and a fifth more join their pool", 20, 20_000, func(c *Config, workers, rate int) {
+		c.Gateways, c.Cores, c.Uplink, c.Pool, c.EventSize = 1, 4, 5_000_000, 12*workers, 10_000
+		c.Steps = []Step{{Seconds: 8, Workers: workers}, {Seconds: 12, Workers: workers, Rate: rate}, {Seconds: 70, Workers: workers * 6 / 5, Rate: rate}}
+	}},
 	{"takeover", "ten workers are killed while the rate is three times what the nodes carry", 4000, 750_000, with(Fault{Second: 3, Kind: KillWorkers})},
 }
 

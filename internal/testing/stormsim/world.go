@@ -37,6 +37,13 @@ type Config struct {
 	Large float64
 	// Skew makes traffic uneven. At 1, the busiest hundredth of the shards has a tenth of the events.
 	Skew float64
+	// EventSize, unless it is 0, makes each append one event of so many random bytes.
+	EventSize int
+	// Pool, unless it is 0, is the number of shards that are dealt to the workers. Otherwise each has one of its own.
+	Pool     int
+	ThinLink ThinLink
+	// Uplink, unless it is 0, is how many bytes of bundles a gateway can send in a second. The workers then keep to the gateways.
+	Uplink int
 
 	Steps  []Step
 	Faults []Fault
@@ -94,6 +101,7 @@ type world struct {
 
 	machines                  [2]*machine // the servers', and the gateways' if they have their own
 	servers                   []*server
+	thin                      *thinLink
 	doorAt                    map[string]*door
 	serverAddrs, gatewayAddrs []string
 
@@ -147,6 +155,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("a lease lasts from %v to %v", wire.MinLease, wire.MaxLease)
 	case c.Skew < 0 || c.WithoutUDP < 0 || c.WithoutUDP > 1:
 		return errors.New("the skew cannot be negative, and the share without UDP is from 0 to 1")
+	case c.EventSize < 0 || 0 < c.EventSize && c.EventSize < 8 || c.Pool < 0 || c.Uplink < 0 || c.ThinLink.Packets < 0 || c.ThinLink.Bytes < 0:
+		return errors.New("an event has at least 8 bytes, and no pool or link has a negative size")
 	case len(c.Steps) == 0 || c.Steps[0].Workers < 2*victims*c.Scale || slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Seconds < 1 || s.Rate < 0 }):
 		return fmt.Errorf("a run needs steps of at least a second, with no negative rate, and at least %d workers", 2*victims*c.Scale)
 	}
@@ -202,19 +212,21 @@ func (w *world) build() error {
 		w.gatewayAddrs = append(w.gatewayAddrs, fmt.Sprint("gateway-", i+1))
 		w.newDoor(w.gatewayAddrs[i], w.machines[1].newProcess(GatewayCPU), nil)
 	}
+	w.thin = &thinLink{world: w}
 	w.makeEvents()
 	return nil
 }
 
 func (w *world) warmUp() error {
-	if w.runFor(electionTime); !w.config.Cold {
+	w.runFor(electionTime)
+	if w.makePool(); !w.config.Cold {
 		w.grow(w.config.Steps[0].Workers, w.config.Lease/3, true)
-		for w.up < w.size && w.now < longestWarmUp {
+		for w.up < w.shardCount() && w.now < longestWarmUp {
 			w.runFor(100 * time.Millisecond)
 		}
 		w.runFor(settleTime)
 	}
-	if w.leader() == nil || w.up < w.size || len(w.violations) > 0 {
+	if w.leader() == nil || w.up < w.shardCount() || len(w.violations) > 0 {
 		return fmt.Errorf("the cluster did not settle, and %d of %d workers are up: %s\n%s", w.up, w.size, w.violations, &w.story)
 	}
 	w.machines[1].cores, w.machines[1].slowdown = w.config.GatewayCores, w.config.Slowdown
