@@ -103,8 +103,10 @@ func (s *Sender) expire(now clock.Instant) {
 // Room returns how much may be pending: at most, and for a lease that has a batch pending already. While the service holds the client
 // back, the latter is only the next flight. Any further backlog stays with the caller, who can make larger batches of it.
 func (s *Sender) Room(now clock.Instant) (most, backlog int) {
-	most = min(Buffer+int(bufferRate*(s.quickest+s.held/4).Seconds()), wire.MaxCredit)
-	switch s.expire(now); {
+	s.expire(now)
+	// Even the quickest answer may have met a queue, so only the credit, which follows what was stored, can make the buffer grow.
+	most = min(Buffer+int(bufferRate*(s.quickest+s.held/4).Seconds()), max(Buffer, 2*s.credit), wire.MaxCredit)
+	switch {
 	case s.paused, s.isOverdue(now) && s.first != 0 && s.first < mostFirst:
 		return most, min(s.credit, most)
 	case s.slow: // one flight is on its way meanwhile
@@ -118,6 +120,3 @@ func (s *Sender) InFlight() int { return s.inFlight }
 
 // Paused reports whether the door's latest answer had a pause.
 func (s *Sender) Paused() bool { return s.paused }
-
-// Quickest returns the time of the quickest answer at this door, or 0.
-func (s *Sender) Quickest() time.Duration { return s.quickest }

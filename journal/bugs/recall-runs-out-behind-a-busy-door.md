@@ -1,6 +1,6 @@
 # A recalled lease was revoked while its worker waited for a busy door
 
-**This bug has come back, and is open.** It has shown again since 5d6b39a5, which is in release 0.7.0. [The last section](#its-return) has what is known.
+The bug came back in release 0.7.0, and was fixed again. [The last section](#its-return) has that part.
 
 ## Found by
 
@@ -37,5 +37,21 @@ Two new fields. Under overload, rebalancing and `pool pause` wait for the flush 
 Commit 5d6b39a5 replaced the Go client's rules of sending. Release 0.6.0 lost no lease in this case, and two runs of 0.7.0 lost 30 and 32. A run on the way to 0.8.0, on three shared cores, lost 49 and released 14.
 With a fifth of the load, all 40 were released.
 
-The tests above still pass, because `TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds` moved to `internal/pace` with that commit, and no longer runs the whole client.
-The cause has not been traced, and no fix has been tried. The trial `recall-runs-out-behind-a-busy-door` in `knownbugs/testdata` shows it, and it is a [known issue](../../README.md#known-issues).
+The tests above still passed, because `TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds` moved to `internal/pace` with that commit, and its first answer met no queue.
+
+A review of the design found the cause. A client took 3.5 MiB from its caller, and 128 MiB more for each second of its quickest answer. Behind twenty workers even the first answer
+had queued for a tenth of a second or more. That passed for distance, and admitted a backlog of over a minute. Release 0.6.0 had multiplied by the measured rate.
+
+The buffer now grows beyond 3.5 MiB only up to twice the credit, which follows what the door has answered. The flight is bounded by the credit in any case, so no rate falls.
+A recalled lease's appends also go before the backlog of the client's other leases. These are runs of the storm `recall`, which has the trial's shape.
+
+| | 20 workers, 40 recalls | 100 workers, 200 recalls |
+| --- | --- | --- |
+| Before | 5 to 11 lost in 70 s, in four runs | |
+| The buffer follows the credit | None lost, and the last released after about 30 s | 126 lost |
+| And recalled leases go first | All released within 10 s | All released within 30 s |
+
+With real processes, the first change alone released all 40. A worker with one lease can still have 3.5 MiB of it pending, so below about 60 KB/s for each worker a recall runs out after its six lease times.
+The Java, Python and TypeScript clients take a fixed 4 MiB, and so never had the fault.
+
+The tests are `TestRecalledLeasesAreReleasedBehindAFullUplink` in `internal/testing/stormsim`, `TestARecalledLeaseSendsBeforeTheOthersBacklog`, and a case in `internal/pace/testdata/sender.txt`.

@@ -77,6 +77,9 @@ func (s *Session) apply(change *pb.Change) {
 		if current && change.Extendable {
 			s.recalls = append(s.recalls, recall{lease: l, at: s.core.now, free: s.core.now, waiter: s.core.host.Waiter(l)})
 		}
+		if current {
+			s.core.hurry(l)
+		}
 		if current && l.phase == PhaseLive {
 			s.tell(Event{Kind: Recalled, Lease: l})
 		}

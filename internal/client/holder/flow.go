@@ -12,10 +12,11 @@ import (
 type flow struct {
 	arena   arena
 	blocked []*Session // those owed a Writable
-	ready   []*Lease   // those that wait for maySend, in turn
-	pending int        // the wire.Cost of the batches in its arena
-	pace    pace.Sender
-	resume  timer // at the end of a pause
+	// These wait for maySend, in turn. The recalled go first, since their shards stand still until their appends are answered.
+	recalled, ready []*Lease
+	pending         int // the wire.Cost of the batches in its arena
+	pace            pace.Sender
+	resume          timer // at the end of a pause
 
 	// A door answers a set's appends in order. It holds no copy that was sent before passedUpTo.
 	passedUpTo clock.Instant
@@ -35,6 +36,28 @@ func (c *Core) flowTo(set uint8) *flow {
 	return w.flows[set]
 }
 
+func (f *flow) enqueue(l *Lease) {
+	if l.queued = true; l.recalled {
+		f.recalled = append(f.recalled, l)
+	} else {
+		f.ready = append(f.ready, l)
+	}
+}
+
+func (f *flow) nextTurn() *[]*Lease {
+	if len(f.recalled) > 0 {
+		return &f.recalled
+	}
+	return &f.ready
+}
+
+// hurry follows a recall. The lease's earlier place in the queue stays, and only gives it one more turn.
+func (c *Core) hurry(l *Lease) {
+	if l.recalled = true; l.queued {
+		c.flowTo(c.setOf(l)).enqueue(l)
+	}
+}
+
 // setOf returns the set that a lease's next copy goes to.
 func (c *Core) setOf(l *Lease) uint8 { return c.window.slotSets[l.slot] }
 
@@ -46,8 +69,8 @@ func (c *Core) Place(slotSets []byte) {
 		return
 	}
 	for _, f := range slices.Clone(w.flows) { // whoever waits for a flow may now belong to another
-		ready := f.ready
-		f.ready = nil
+		ready := slices.Concat(f.recalled, f.ready)
+		f.recalled, f.ready = nil, nil
 		for _, l := range ready {
 			l.queued = false
 			c.send(l)

@@ -48,6 +48,7 @@ type Lease struct {
 	queued  bool // it is in a flow's ready
 	onPath  bool // its latest copy went as a datagram
 
+	recalled  bool
 	hasCursor bool
 	phase     Phase
 	slot      uint8 // which decides its storage set

@@ -52,6 +52,21 @@ func TestRenewalsExtendARecallWhileOneCallOfItsHandlerWaits(t *testing.T) {
 	}
 }
 
+func TestARecalledLeaseSendsBeforeTheOthersBacklog(t *testing.T) {
+	h := newHarness(t)
+	a, b := h.acquire("a"), h.acquire("b")
+	sent := h.send(a, 1)
+	h.pass(time.Second)
+	h.want("both wait", len(h.send(a, 3))+len(h.send(b, 3)) == 0)
+	h.recall("b", true)
+	for _, l := range []*Lease{b, b, b, a, a, a} {
+		h.pause(0, 1)
+		h.ack(wire.Stored, sent...)
+		sent = h.copies()
+		h.want("the next to go", len(sent) == 1 && sent[0].Shard == l.ID, sent)
+	}
+}
+
 func TestAFlushKeepsNoOtherRecallUnheededForLong(t *testing.T) {
 	h := newHarness(t)
 	l, _ := h.acquire("a"), h.acquire("b")

@@ -146,7 +146,7 @@ func (c *Core) send(l *Lease) {
 		c.transmit(at, by, f.pace.Sent(b.cost(), c.now))
 	}
 	if l.unsent != none && !l.queued {
-		l.queued, f.ready = true, append(f.ready, l)
+		f.enqueue(l)
 	}
 }
 
@@ -159,9 +159,9 @@ func (w *window) enlist(l *Lease) {
 
 func (c *Core) sendReady() {
 	for _, f := range c.window.flows {
-		for len(f.ready) > 0 && c.maySend(f) {
-			l := f.ready[0]
-			f.ready[0], f.ready = nil, f.ready[1:]
+		for q := f.nextTurn(); len(*q) > 0 && c.maySend(f); q = f.nextTurn() {
+			l := (*q)[0]
+			(*q)[0], *q = nil, (*q)[1:]
 			l.queued = false
 			c.send(l)
 		}
