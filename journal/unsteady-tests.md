@@ -15,6 +15,7 @@ No change here eases what a test demands.
 | `TestABarReplacesThePassesOfAWorkerWithNoConnection` | Unknown. A worker whose TCP is blocked gets no renewal after a revocation, so its lease is suspended. **This is an open bug of the product** | Nothing was changed, in the test or the product | It failed in one run of all tests, and then in 1 of 188 runs alone. No expected failure shows it yet |
 | `TestANodeThatHasSeenALostCommitHaltsTheCluster` | It failed once on overloaded cores, and its output was not kept. A second failure, on starved cores, was no fault: its two minutes ran out among the 500 trims of its set-up, which were still being committed, before the nodes that know better had been started. The first may have been the same | Nothing was changed | 92 further runs passed, with `GOMAXPROCS=32` and up to 17 processes on four cores. So did 320 later ones of the code of 0.7.0, with all output kept: 144 in 12 processes on four busy cores, 96 in 24, and 80 that were stopped at random for up to 1.2 s, about three times for each second that they ran |
 | `TestALostObjectOfWhichOneNodeHasTheIndexCostsNoEarlierEvent` | It is not known. It failed once in a build that evicts every index, which CI does not run | Nothing was changed | 24 further runs of such a build passed on crowded cores, and so did 36 more for release 0.8.0, six at a time on four busy cores |
+| `TestCrashWhileStoringSortingAndMerging` | The bundle log refuses a bundle before the node names the problem. In between, the test saw no problem and no work left, and looked for a run that had never been made | The work counts as done only if every bundle was stored, so the test now demands that the node names the problem | It panicked once. With the naming delayed by 50 ms, it panicked in the same way before, and passes now |
 
 ## How they were hunted
 

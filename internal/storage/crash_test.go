@@ -77,13 +77,14 @@ func TestCrashWhileStoringSortingAndMerging(t *testing.T) {
 	crashAtEveryStep(t, crashStory{
 		prepare: func(n *node, _ *record) { n.history.grow(55) },
 		work: func(n *node, _ *record, stopped func() bool) {
-			n.send()
+			// The log refuses a bundle before the node names the problem, and the work so far may be done by then.
+			sentAll := n.send()
 			// The node names only its first problem, which can change, so the answer is kept.
 			cutShort := false
 			n.until("the work ends", func() bool {
 				_ = n.tryReclaim(true)
 				cutShort = stopped()
-				return cutShort || n.allSealed() && n.merged()
+				return cutShort || sentAll && n.allSealed() && n.merged()
 			})
 			if !cutShort && n.catalog.Runs()[0].Level < topLevel {
 				n.t.Error("the story is too short to reach a full merge")
