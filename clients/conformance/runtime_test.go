@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -47,9 +46,6 @@ func handlersThatReadCostNoLease(w *world) {
 	for range 5 {
 		time.Sleep(shortLease)
 		if info := w.describe("scans/0"); !info.Held || info.Token > 1 {
-			if strings.HasPrefix(w.Name(), "TestJava/") { // an expected failure, which is a race: see the README's known issues
-				w.Skip("known bug: the Java worker has lost its shards")
-			}
 			w.Fatal("the worker has lost its shards")
 		}
 	}

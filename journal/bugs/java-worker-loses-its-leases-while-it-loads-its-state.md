@@ -31,6 +31,18 @@ With 200 bytes and 10 KB, the difference was within the noise.
 
 `HandlersThatReadCostNoLease` in clients/conformance, which Java and Python failed.
 
-## What is left
+## The second cause in Java
 
-**It is open again.** `HandlersThatReadCostNoLease` failed for Java in one of three runs, beside the other languages' tests: the worker lost its shards. That is not traced. The rule is an expected failure for Java, and binds the other three clients as before.
+After that fix the rule still failed for Java in one run of three, and in five of six when six ran together on four busy cores.
+
+The first guess was that the lanes let too many handlers through. A count showed at most five that could run, and none at all during the seconds in which the lease was lost.
+The loop itself was busy. Up to 1,024 reads could begin at once, each takes about six steps in the loop's queue, and a renewal waited for them all at each of its own steps. It was answered after 3.3 s.
+
+| When the next read begins | The slowest early renewal, in each of six runs |
+| --- | --- |
+| At once | Over 3 s in most, so that the session was lost |
+| After a posted step | 0.4 to 2.2 s. Netty runs 64 steps before it looks at its sockets |
+| After a timer of no length, which waits for a look at the sockets. **Chosen** | 0.2 to 0.8 s, and all six passed |
+
+This needs no limit that depends on the distance or the processor. Short reads a second, in three alternate runs on four busy cores, were 508–609 before and 447–718 after with one thread, 3,296–3,796 and 3,150–3,686 with 16, and 3,840–5,153 and 4,019–4,657 with 512.
+`TurnsTest.whatOneTurnPostsRunsBeforeTheNextBegins` has the rule without a race, and the conformance rule binds Java again.

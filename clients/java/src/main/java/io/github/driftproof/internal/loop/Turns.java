@@ -3,10 +3,14 @@ package io.github.driftproof.internal.loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Lets only so many scopes go on at once, in the order of their asking. */
+/**
+ * Lets only so many scopes go on at once, in the order of their asking. Only one begins for each
+ * round of the loop, since a renewal takes several rounds, and would wait for them all in each.
+ */
 public final class Turns {
   private final Map<Scope, Runnable> waiting = new LinkedHashMap<>();
   private int free;
+  private boolean awaitsRound;
 
   public Turns(int most) {
     free = most;
@@ -14,23 +18,34 @@ public final class Turns {
 
   /** Runs a step in the scope's turn, which lasts until the scope ends. */
   public void take(Scope scope, Runnable step) {
-    if (free > 0) {
-      free--;
-      scope.onCancel(this::pass);
-      scope.run(step);
-    } else {
-      waiting.put(scope, step);
-      scope.onCancel(() -> waiting.remove(scope));
+    waiting.put(scope, step);
+    scope.onCancel(() -> waiting.remove(scope));
+    if (!awaitsRound) {
+      beginNext();
     }
   }
 
-  private void pass() {
-    if (waiting.isEmpty()) {
-      free++;
-    } else {
+  private void beginNext() {
+    awaitsRound = false;
+    if (free > 0 && !waiting.isEmpty()) {
       Scope next = waiting.keySet().iterator().next();
-      next.soon(waiting.remove(next));
-      next.onCancel(this::pass);
+      free--;
+      awaitRound(next.loop());
+      next.onCancel(() -> pass(next.loop()));
+      next.run(waiting.remove(next));
     }
+  }
+
+  private void pass(Loop loop) {
+    free++;
+    if (!awaitsRound && !waiting.isEmpty()) {
+      awaitRound(loop);
+    }
+  }
+
+  private void awaitRound(Loop loop) {
+    awaitsRound = true;
+    // Unlike a posted step, a timer waits until the loop has looked at its sockets.
+    loop.root().after(0, this::beginNext);
   }
 }
