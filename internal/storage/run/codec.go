@@ -1,6 +1,7 @@
 package run
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -59,10 +60,22 @@ func compress(buf, raw []byte, codec byte) []byte {
 	if !isQuick(codec) {
 		e := zstdEncoders.Get().(*zstd.Encoder)
 		defer zstdEncoders.Put(e)
-		return e.EncodeAll(raw, buf)
+		return appendFrames(buf, raw, e)
 	}
 	buf = slices.Grow(buf, minlz.MaxEncodedLen(len(raw)))
 	return append(buf, must(minlz.Encode(buf[1:cap(buf)], raw, minlz.LevelFastest))...)
+}
+
+// Heads of fewer bytes do not pay for a frame of their own.
+const ownFrameFrom = 128
+
+// appendFrames gives the heads and the payloads a frame of zstd each, which any decoder reads as one. A frame has one Huffman code,
+// and text takes a tenth less if it need not share that with numbers. See journal/cost-of-runs.md.
+func appendFrames(buf, raw []byte, e *zstd.Encoder) []byte {
+	if headBytes, n := binary.Uvarint(raw); headBytes >= ownFrameFrom && n+int(headBytes) < len(raw) {
+		buf, raw = e.EncodeAll(raw[:n+int(headBytes)], buf), raw[n+int(headBytes):]
+	}
+	return e.EncodeAll(raw, buf)
 }
 
 // decompress undoes compress, given the block's first byte and the others.

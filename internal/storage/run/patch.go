@@ -178,7 +178,7 @@ func (p *Patch) replaceBlock(w *writer, c *FileCursor, kept *firsts) ([]byte, er
 	g := &own.filling.groups[0]
 	if g.compress(); len(g.packed) > int(c.group.size) {
 		tighter := newZstdEncoder(zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithAllLitEntropyCompression(true))
-		g.packed = tighter.EncodeAll(g.raw, []byte{codecOf(false, isFingerprinted(g.codec))})
+		g.packed = appendFrames([]byte{codecOf(false, isFingerprinted(g.codec))}, g.raw, tighter)
 	}
 	if len(g.packed) > int(c.group.size) {
 		return nil, noPatch("a block has grown")
