@@ -117,6 +117,7 @@ func timeStep(b *testing.B, name string, events int, step func(b *testing.B) err
 	}
 	b.Run(name, func(b *testing.B) {
 		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("step", name)))
+		runtime.GC()
 		nanosBefore, garbageBefore := used()
 		for b.Loop() {
 			if err := step(b); err != nil {

@@ -26,19 +26,35 @@ var ErrSumDiffers = fmt.Errorf("%w: its events have another sum", ErrDiffers)
 // The run may lack an event only if want.First says that it is trimmed, or returns 0 since it cannot tell.
 //
 // Given want.EventSum, it unpacks only those of the contents' events that the run lacks. The sums can differ for a sound run, as when
-// one side has lost fingerprints, so ErrSumDiffers calls for a check without it.
+// one side has lost fingerprints, so ErrSumDiffers calls for a check without it. With want.Helpers, it reads blocks in several places at once.
 func (r *Reader) Check(ctx context.Context, blocks io.ReaderAt, want Contents) error {
 	if r.Header() != want.Header || r.info.chained() && !slices.Equal(r.cuts, want.Cuts) {
 		return fmt.Errorf("%w: it covers another stretch of the log", ErrDiffers)
 	}
 	spans := r.Audit(blocks)
 	defer spans.Close()
-	if err := r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want, new(uint64)); err != nil {
+	var err error
+	if want.EventSum != 0 && want.Helpers > 0 {
+		err = spans.checkInShares(ctx, want)
+	} else {
+		found := new(findings)
+		if err = r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want, found); err == nil && found.sum != want.EventSum {
+			err = ErrSumDiffers
+		}
+	}
+	if err != nil {
 		return err
 	} else if err := spans.CheckIndex(ctx); err != nil {
 		return err
 	}
 	return r.checkEnded(want.Ended)
+}
+
+// findings are how many events a check has passed, and with an EventSum their sum.
+type findings struct {
+	events, sum uint64
+	// sumsAll says that other goroutines read all the run's events, compare them with its spans and add them up.
+	sumsAll bool
 }
 
 // stepper walks a cursor in steps that may end inside a span.
@@ -69,12 +85,11 @@ func (p *stepper) eventsTo(end wire.Seq) ([]Event, error) {
 }
 
 // checkSpans counts the events that it has compared, besides any that got passes over and adds by itself.
-func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents, events *uint64) error {
-	var sum uint64
+func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents, found *findings) error {
 	first, compare := c.First, sameEvents
 	if c.EventSum != 0 {
 		compare = func(has []Event, want *stepper, _ wire.Seq) (bool, error) {
-			sum += sumOf(want.span.Shard, has)
+			found.sum += sumOf(want.span.Shard, has)
 			return true, nil
 		}
 	}
@@ -83,15 +98,14 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents,
 	}
 	kept := firsts{of: first}
 	pacer := priority.PacerOf(ctx)
-	for {
+	for work := 0; ; {
 		hasMore, wantsMore := got.more(), want.more()
-		if err := cmp.Or(got.Err(), want.Err(), ctx.Err()); err != nil {
-			return err
-		} else if !hasMore && !wantsMore && *events == r.info.Events {
-			if sum != c.EventSum {
-				return ErrSumDiffers
+		if !hasMore || !wantsMore || work >= blockTarget/2 {
+			if err := cmp.Or(got.Err(), want.Err(), ctx.Err()); err != nil || !hasMore && !wantsMore && found.events == r.info.Events {
+				return err
 			}
-			return nil
+			pacer.Worked(work)
+			work = 0
 		}
 		shard, end := got.span.Shard, min(got.span.End, want.span.End)
 		same := hasMore && wantsMore && shard == want.span.Shard && got.at == want.at && r.MayHold(shard)
@@ -102,7 +116,15 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents,
 				if err != nil {
 					return ErrSumDiffers // trimmed events need not be readable
 				}
-				sum += sumOf(shard, dropped)
+				found.sum += sumOf(shard, dropped)
+			}
+		} else if same && found.sumsAll {
+			if found.events += uint64(end - got.at); want.span.Trimmed {
+				extra, err := got.eventsTo(end)
+				if err != nil {
+					return err
+				}
+				found.sum -= sumOf(shard, extra)
 			}
 		} else if same {
 			all, err := got.Events()
@@ -113,13 +135,16 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents,
 			if err != nil {
 				return err
 			}
-			*events += uint64(end - got.at)
+			found.events += uint64(end - got.at)
 		}
 		if !same {
 			return fmt.Errorf("%w: at or after event %d of stream %d", ErrDiffers, want.at, want.span.Shard)
 		}
 		if end == got.span.End {
-			pacer.Worked(int(got.span.Bytes) + 4*SpanWork)
+			work += 4 * SpanWork
+			if !found.sumsAll {
+				work += int(got.span.Bytes)
+			}
 		}
 		got.at, want.at = end, end
 	}

@@ -24,7 +24,7 @@ func (p *Patch) Check(ctx context.Context, old *Reader, oldBlocks io.ReaderAt, f
 	got := &changedOnly{FileCursor: audit.FileCursor, stretches: p.stretches, keyer: &audit.keyer}
 	want := &changedOnly{FileCursor: old.Seek(oldBlocks, 0, 0), stretches: p.stretches}
 	defer want.Close()
-	if err := r.checkSpans(ctx, &stepper{Cursor: got}, &stepper{Cursor: want}, Contents{First: first}, &got.events); err != nil {
+	if err := r.checkSpans(ctx, &stepper{Cursor: got}, &stepper{Cursor: want}, Contents{First: first}, &got.found); err != nil {
 		return err
 	} else if got.others != want.others || got.lacksStream {
 		return fmt.Errorf("%w: its index has other blocks where nothing was to change", ErrDiffers)
@@ -52,8 +52,9 @@ type changedOnly struct {
 	stretches map[int64]bool
 	// keyer, if set, is given those.
 	keyer *keyer
-	// events counts those of all other spans, and others is a hash of what the index says of them.
-	events, others uint64
+	// found counts the events of all other spans too, and others is a hash of what the index says of those.
+	found  findings
+	others uint64
 	// lacksStream says that the run's filter rules out a stream that it has.
 	lacksStream bool
 }
@@ -71,7 +72,7 @@ func (c *changedOnly) Next() bool {
 			c.others = wire.Mix(c.others, number)
 		}
 		if c.lacksStream = c.lacksStream || c.keyer != nil && !c.r.MayHold(s.Shard); !s.Trimmed {
-			c.events += uint64(s.End - s.First)
+			c.found.events += uint64(s.End - s.First)
 		}
 	}
 	return false

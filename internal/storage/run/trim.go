@@ -67,6 +67,11 @@ type wholeRun interface{ file() *FileCursor }
 
 func (c *FileCursor) file() *FileCursor { return c }
 
+// wholeRuns reports whether each part gives all of a run's spans as they are.
+func (m *merged) wholeRuns() bool {
+	return !slices.ContainsFunc(m.parts, func(c Cursor) bool { _, whole := c.(wholeRun); return !whole })
+}
+
 // copyBlock takes over the block that begins at the cursor's span as it is, unless some of its events are
 // to be left out. It then moves the cursor to the block's last span. A rewrite thus compresses only what it changes.
 // The block is unpacked only for its subjects, or if the events' sum is wanted.

@@ -31,7 +31,7 @@ type Contents struct {
 	Version3 bool
 	// EventSum, unless 0, is that of all the events of Spans, those that First leaves out included. It spares Check from reading them.
 	EventSum uint64
-	// Helpers is how many other goroutines may compress. The bytes are the same with any number.
+	// Helpers is how many other goroutines may compress, or unpack for a Check by the sum. The bytes are the same with any number.
 	Helpers int
 }
 
@@ -46,6 +46,9 @@ type Scratch interface {
 func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	w := newWriter(ctx, dst, c)
 	defer w.recycle()
+	if parts, ok := c.Spans.(*merged); ok && w.sums && c.EventSum != 0 && parts.wholeRuns() {
+		w.summary.EventSum, w.sums, w.inherited = c.EventSum, false, true
+	}
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
 	}
@@ -81,7 +84,7 @@ func (w *writer) finish(c Contents) (Info, error) {
 	}
 	if w.footer.version3 {
 		w.writeKeys()
-		if w.summary.Kinds = w.keyer.kinds; !w.sums {
+		if w.summary.Kinds = w.keyer.kinds; !w.sums && !w.inherited {
 			w.summary.EventSum = 0
 		}
 		w.top = w.summary.appendTo(w.top)
@@ -109,8 +112,10 @@ type writer struct {
 
 	summary summary
 	sums    bool // its EventSum covers every event so far
-	keyer   keyer
-	sorter  keySorter
+	// inherited says instead that it is that of a merge's parts, less the events left out so far. Kept ones then need no hashing.
+	inherited bool
+	keyer     keyer
+	sorter    keySorter
 
 	copied []Span // scratch space of copyBlock
 
@@ -213,6 +218,10 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 func (w *writer) addSpan(c Cursor, first wire.Seq) error {
 	s := c.Span()
 	if s.Trimmed || s.End <= first {
+		if w.inherited && !s.Trimmed {
+			events, err := c.Events() // trimmed events need not be readable
+			w.summary.EventSum, w.inherited = w.summary.EventSum-sumOf(s.Shard, events), err == nil
+		}
 		s.Gap = s.Gap && s.End > first
 		w.addTrimmed(s)
 		return nil
@@ -224,6 +233,9 @@ func (w *writer) addSpan(c Cursor, first wire.Seq) error {
 	if s.First < first {
 		gone := first - s.First
 		w.addTrimmed(Span{Shard: s.Shard, First: s.First, End: first, LastIndex: events[gone-1].Index})
+		if w.inherited {
+			w.summary.EventSum -= sumOf(s.Shard, events[:gone])
+		}
 		events = events[gone:]
 	}
 	for i := range events {
