@@ -10,7 +10,7 @@
 // checksum, which is part of the run's name, covers every byte. All are CRC-32C. Fixed-width
 // numbers are little-endian.
 //
-// A block is a byte that names its codec, and about 32 KiB of events in that codec:
+// A block is a byte that names its codec, and about 32 KiB of events in that codec, which in zstd may be several frames:
 //
 //	size of the heads uvarint | heads | payloads
 //
