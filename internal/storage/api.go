@@ -67,7 +67,7 @@ type History interface {
 	// Events below their stream's first kept number are left out. If after is not known as a cut, it gives CODE_CONFLICT.
 	Export(ctx context.Context, after Tip, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
 	// Tidy does a round of one job, on the runs through the cut at which the caller's state has the set sealed.
-	// For each job, one caller at a time calls it over and over.
+	// For each job, one caller calls it over and over, with up to job.AtOnce() calls under way.
 	Tidy(ctx context.Context, sealed At, job Job, trims Trims) error
 	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
 	// node of the set to lead. If that one returns a change, the caller commits it, and may call again at once.
@@ -167,6 +167,15 @@ const (
 
 	_ = uint(JobReclaim-JobMergeWindows-topLevel) + uint(topLevel-(JobReclaim-JobMergeWindows))
 )
+
+// AtOnce returns how many calls for the job should overlap at most. A call that merges lasts until the work that it has begun has ended,
+// and the node needs a newer one to begin more. Each may hold a table of every stream's trim.
+func (j Job) AtOnce() int32 {
+	if j < JobReclaim {
+		return 6
+	}
+	return 1
+}
 
 // Trims says which events may be dropped.
 type Trims struct {

@@ -27,7 +27,7 @@ func TestAnErasureGetsPastADamagedObjectThatWasNeverCommitted(t *testing.T) {
 			n.settle()
 			must(t, n.tryAttach())
 			parts := n.runs()[:c.parts]
-			spoiled := n.archiver.ObjectName(run.Info{Extent: parts.Joined(uint8(c.parts)), Events: uint64(eventsIn(parts)), Bytes: 900})
+			spoiled := n.archiver.ObjectName(run.Info{Extent: parts.Joined(uint8(c.parts)), Events: uint64(parts.Events()), Bytes: 900})
 			must(t, disk.Replace(objects, spoiled, func(io.Writer) error { return nil }))
 			if c.trims {
 				h.trim(0, h.streams[0].next())

@@ -2,13 +2,11 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -17,26 +15,21 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
-// A merge writes every event again on every node, and filters make unmerged runs cheap to pass over. So runs are
-// merged only when that costs little, when they are bound for the archive, or when there are too many of them.
+// Package plan decides which groups are merged, by which node and how many at once. This file carries that out.
+//
+// A merge needs the trims of a call of Tidy, which hold only through that call's cut. So the calls overlap. The newest one begins
+// work whenever a slot is free, and each earlier one only waits for what it has begun. See journal/scheduling-merges.md.
+
 const (
 	topLevel = catalog.TopLevel
-	// Runs are sparse if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
-	sparseIndexBytes, fewEvents = 32, 1 << 18
-	// A tiny group takes its time in round trips and syncs, so several are merged at once.
-	tinyGroup, tinyAtOnce = 1 << 20, 4
-	// Other groups go one at a time, or so many while upkeep is late. A copy then need not wait for the node's own merge.
-	lateAtOnce = 2
-	// maxUnmerged runs of one level may wait. Those of all levels can stay open together.
-	maxUnmerged = 240
-	_           = uint(catalog.MaxOpen - topLevel*maxUnmerged)
+	_        = uint(archiver.Level-plan.ArchiveLevel) + uint(plan.ArchiveLevel-archiver.Level)
 
-	// A node merges by itself after this long for each able node whose turn comes first, unless one is at it.
-	mergeStepIn = 10 * time.Second
-	// What the peers have said of their runs is used for this long.
-	listLasts = 500 * time.Millisecond
+	// The node looks at its own and its peers' runs this often.
+	lookEvery = 500 * time.Millisecond
 	// A large merge must leave this much of the disk free. Finding that out by writing would take the last of it from the log.
 	mergeReserve = 512 << 20
 )
@@ -44,195 +37,60 @@ const (
 // roomToMerge returns how much must be free to merge runs of some size. A disk with less has room for few more like them, so they cannot pile up.
 func roomToMerge(bytes int64) int64 { return bytes + min(16*bytes, mergeReserve) }
 
-// merges has, for each group that is due and waits for a peer, since when.
-type merges map[run.Extent]clock.Instant
+// mergeQueue is the merging of one level.
+type mergeQueue struct {
+	// canMerge says that the level has few runs, or that merging goes on. atWork counts the groups that some node is at.
+	canMerge atomic.Bool
+	atWork   atomic.Int64
 
-// merger is a round of merging at one level.
+	// mu is taken before the set's lock.
+	mu     sync.Mutex
+	newest *merger
+	// due has the groups of the latest look, and busy the work under way.
+	due      map[run.Extent]*dueGroup
+	lookedAt clock.Instant
+	busy     []*mergeTask
+	// changed fires when a task ends, and when a newer call comes.
+	changed wake.GuardedSignal
+}
+
+type dueGroup struct {
+	plan.Wait
+	// These tell how the last try ended. It is refused if the disk has no room, or another job has the runs.
+	refused bool
+	failure error
+}
+
+type mergeTask struct {
+	plan.Merge
+	claim *claim
+	stop  context.CancelFunc
+}
+
+// merger is one call's part in the merging of a level.
 type merger struct {
 	round
+	q     *mergeQueue
 	level uint8
-	began clock.Instant
-	// lists are those of the peers that are up, from the oldest group that is due on, as of listedAt.
-	lists    []peerList
-	listedAt *clock.Instant
-	// hadRoom says that the present pass has had room for some group.
-	hadRoom bool
+	// remains are due too, and go first.
+	remains []catalog.Runs
+	tasks   sync.WaitGroup
+
+	view plan.Queue
+	// few says that the level has no more runs than may wait.
+	few bool
+	// ready is the work that waits for a slot. tried has the groups that this call has taken up, and leaves to the next if they fail.
+	ready []plan.Merge
+	tried map[run.Extent]bool
+	// replaced says that a newer call has come. It needs q.mu.
+	replaced bool
 }
 
-type peerList struct {
-	plan.Peer
-	member  *pb.Member
-	merging []uint64
-}
-
-// mergeAll merges the groups of one level that are due, oldest first, or copies the peers' merges of them.
-func (r round) mergeAll(level uint8) (failure error) {
-	if r.Last == 0 {
-		r.First = nil
-	} else {
-		var asking sync.Mutex // a remote caller's table serves one goroutine at a time
-		first := r.First
-		r.First = func(id wire.ShardID) wire.Seq {
-			asking.Lock()
-			defer asking.Unlock()
-			return first(id)
-		}
-	}
-	m := merger{round: r, level: level, began: r.cfg.Clock.Now()}
-	for merged := true; merged && m.hasTime(); {
-		m.listedAt = nil
-		merged, failure = m.pass()
-	}
-	return r.problems.report(merging+activity(level), cmp.Or(failure, r.ctx.Err()))
-}
-
-func (m *merger) hasTime() bool {
-	return m.ctx.Err() == nil && m.cfg.Clock.Now().Sub(m.began) < roundLasts
-}
-
-// pass goes through the groups once, and reports whether it merged any.
-func (m *merger) pass() (bool, error) {
-	var merged atomic.Bool
-	var tasks errgroup.Group
-	room := semaphore.NewWeighted(tinyAtOnce)
-	local, settled := m.layout.Load().listing.Local, m.settled()
-	runs, unmerged := sinceMerged(settled, local), 0
-	for _, in := range runs {
-		if in.Level == m.level && !in.Archived {
-			unmerged++
-		}
-	}
-	m.hadRoom = false
-	defer func(few bool) { m.canMerge[m.level].Store(m.hadRoom || few) }(unmerged <= maxUnmerged)
-	before, waiting := m.merges[m.level], merges{}
-	m.merges[m.level] = waiting
-	for _, group := range m.dueGroups(settled, runs, unmerged) {
-		if m.repairer.Suspects(group...) {
-			continue
-		}
-		whole := m.wholeOf(group)
-		waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now())
-		weight := m.weightOf(group)
-		if !m.hasTime() || room.Acquire(m.ctx, weight) != nil {
-			continue
-		}
-		var t *mergeTask
-		if m.hasTime() {
-			t = m.take(group, whole, m.cfg.Clock.Now().Sub(waiting[whole]))
-		}
-		if t == nil {
-			room.Release(weight)
-			continue
-		}
-		tasks.Go(func() error {
-			defer room.Release(weight)
-			done, err := m.merge(t)
-			merged.CompareAndSwap(false, done)
-			return err
-		})
-	}
-	err := tasks.Wait()
-	return merged.Load(), err
-}
-
-// weightOf returns how many tiny groups one group stands for, among those that are merged at once.
-func (s *set) weightOf(group catalog.Runs) int64 {
-	switch {
-	case group.Bytes() <= tinyGroup:
-		return 1
-	case s.late.Load():
-		return tinyAtOnce / lateAtOnce
-	}
-	return tinyAtOnce
-}
-
-// dueGroups returns the groups that are to become runs of the next level. runs are the end of those that are settled.
-func (m *merger) dueGroups(settled, runs catalog.Runs, unmerged int) (due []catalog.Runs) {
-	if m.level+1 == topLevel {
-		due = append(m.remainsOfLostObject(settled), m.wholeGroups(runs)...)
-	}
-	saved, overdue := m.savedUp(runs), holdsUpThrough(runs, m.level+1)
-	for group := range m.groups(runs) {
-		if group[0].Level != m.level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
-			continue
-		}
-		if _, waits := saved.Next(group[0].After); !waits && (group[0].After < overdue || m.isDue(group, unmerged)) {
-			due = append(due, group)
-		}
-		unmerged -= len(group)
-	}
-	return due
-}
-
-// holdsUpThrough returns the log index below which runs of a lower level keep too many of this level from being merged, or 0.
-// Groups are counted off only after runs of a higher level. See journal/bugs/burst-keeps-later-runs-from-merging.md.
-func holdsUpThrough(runs catalog.Runs, level uint8) uint64 {
-	later := 0
-	for _, in := range slices.Backward(runs) {
-		if in.Level == level && level < topLevel && !in.Archived {
-			if later++; later > maxUnmerged/2 {
-				return in.After
-			}
-		}
-	}
-	return 0
-}
-
-// peerLists says what the peers have and are merging. One answer serves for many small merges.
-func (m *merger) peerLists(after uint64) []peerList {
-	if m.listedAt != nil && m.cfg.Clock.Now().Sub(*m.listedAt) < listLasts {
-		return m.lists
-	}
-	m.mu.Lock()
-	up := m.watcher.peerViews(m.cfg.Clock.Now())
-	m.mu.Unlock()
-	m.lists = nil
-	for _, peer := range m.peers() {
-		if !slices.ContainsFunc(up, func(p plan.Peer) bool { return p.ID == peer.GetId() }) {
-			continue
-		}
-		if view, list, err := m.ask(m.ctx, peer, &pb.ListRuns{After: after, Through: m.through}); err == nil {
-			m.lists = append(m.lists, peerList{view, peer, list.GetMerging()})
-		}
-	}
-	m.listedAt = new(m.cfg.Clock.Now())
-	return m.lists
-}
-
-func (s *set) isDue(group catalog.Runs, unmerged int) bool {
-	if unmerged > maxUnmerged {
-		return true
-	}
-	cheap := group.Bytes() <= s.cfg.SmallGroup || eventsIn(group) <= fewEvents && isSparse(group, s.indexBytes)
-	if !s.node.archive.Any() {
-		return cheap
-	}
-	// Runs of archiver.Level go as they are. Those that are worth more were merged straight to the top level.
-	if group[0].Level >= archiver.Level {
-		return false
-	}
-	return cheap || s.isOldEnoughToMove(group[len(group)-1])
-}
-
-func (s *set) isOldEnoughToMove(r catalog.Run) bool {
-	h, err := s.header(r)
-	return err == nil && h.EndMilli <= s.serviceTime()-s.cfg.KeepLocal.Milliseconds()
-}
-
-func eventsIn(runs catalog.Runs) (events int64) {
-	for _, r := range runs {
-		events += int64(r.Events)
-	}
-	return events
-}
-
-// isSparse reports whether runs are little but the marks of trimmed spans. Each has one for every stream, and a merge joins those.
-func isSparse(runs catalog.Runs, indexBytes func(catalog.Run) int64) bool {
-	left := eventsIn(runs) * sparseIndexBytes
-	for i := 0; i < len(runs) && left > 0; i++ {
-		left -= indexBytes(runs[i])
-	}
-	return left <= 0
+// stock returns what decides which runs are due.
+func (s *set) stock() *plan.Stock {
+	return &plan.Stock{Listing: s.layout.Load().listing, Committed: s.archiver.Committed(), FanIn: s.cfg.FanIn, SmallGroup: s.cfg.SmallGroup,
+		Archives: s.node.archive.Any(), KeepLocal: s.cfg.KeepLocal, ServiceMilli: s.serviceTime(), ShortOfRoom: s.shortOfRoom.Load(),
+		Header: s.header, IndexBytes: s.indexBytes}
 }
 
 // indexBytes returns the size of a run's index, or zero if it cannot be opened.
@@ -245,77 +103,204 @@ func (s *set) indexBytes(r catalog.Run) int64 {
 	return r.Bytes - h.IndexOffset()
 }
 
-// mergeTask is a claimed group, and the ways to get its merged run.
-type mergeTask struct {
-	*claim
-	group catalog.Runs
-	whole run.Extent
-	// offers are peers' runs that cover the group. ownTurn says that the node merges it itself if it can copy none.
-	offers  []mergeOffer
-	ownTurn bool
+// mergeAll merges the groups of one level that are due, or copies the peers' merges of them. It calls begun once the next call may begin.
+func (r round) mergeAll(level uint8, begun func()) error {
+	if r.Last == 0 {
+		r.First = nil
+	} else {
+		var asking sync.Mutex // a remote caller's table serves one goroutine at a time
+		first := r.First
+		r.First = func(id wire.ShardID) wire.Seq {
+			asking.Lock()
+			defer asking.Unlock()
+			return first(id)
+		}
+	}
+	m := &merger{round: r, q: &r.merges[level], level: level, tried: map[run.Extent]bool{}}
+	if level+1 == topLevel {
+		m.remains = r.remainsOfLostObject(r.settled())
+	}
+	m.dispatch(begun)
+	m.tasks.Wait()
+	m.q.mu.Lock()
+	defer m.q.mu.Unlock()
+	var failure error
+	for _, g := range m.q.due {
+		failure = cmp.Or(failure, g.failure)
+	}
+	return r.problems.report(merging+activity(level), cmp.Or(failure, r.ctx.Err()))
 }
 
-type mergeOffer struct {
-	catalog.Run
-	from *pb.Member
+// dispatch keeps the slots filled until a newer call comes, or there is nothing to do.
+func (m *merger) dispatch(begun func()) {
+	later := wake.NewBell()
+	timer := m.cfg.Clock.AfterFunc(lookEvery, later.Ring)
+	defer timer.Stop()
+	for look := true; m.ctx.Err() == nil; {
+		if look {
+			m.look()
+			timer.Reset(lookEvery)
+		}
+		changed, idle := m.fill()
+		if begun(); changed == nil || idle && look {
+			return
+		} else if look = idle; !idle {
+			select {
+			case <-changed:
+			case <-later:
+				look = true
+			case <-m.ctx.Done():
+			}
+		}
+	}
 }
 
-// take claims a group, and returns nil if there is nothing to do for it yet.
-func (m *merger) take(group catalog.Runs, whole run.Extent, waited time.Duration) *mergeTask {
-	t := &mergeTask{claim: m.claim(group), group: group, whole: whole}
-	if t.claim == nil {
-		return nil
+// look finds the work that the node may begin, and stops any that a peer does too.
+func (m *merger) look() {
+	stock, settled, q := m.stock(), m.settled(), m.q
+	due, unmerged := stock.Due(m.level, settled)
+	due = slices.DeleteFunc(slices.Concat(m.remains, due), func(parts catalog.Runs) bool { return m.repairer.Suspects(parts...) || !m.catalog.Has(parts[0]) })
+	state := m.layout.Load().state
+	m.view, m.few = plan.Queue{Self: m.cfg.ID, Spared: m.spared(state), Cores: m.cfg.Cores, Settled: settled}, unmerged <= plan.MaxUnmerged
+	if m.view.Members, m.view.Joining = nodesOf(state); len(due) > 0 {
+		m.view.Peers = m.askPeers(slices.MinFunc(due, func(a, b catalog.Runs) int { return cmp.Compare(a[0].After, b[0].After) })[0].After)
 	}
-	// With too little room the runs just stay as they are.
-	if m.catalog.Has(group[0]) && m.hasRoomBeside(t.claim, roomToMerge(t.bytes)) {
-		m.hadRoom = true
-		m.canMerge[m.level].Store(true) // the pass may take minutes
-		m.findWays(t, waited)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if m.replaced {
+		return
+	} else if m.level+1 == topLevel && len(q.busy) == 0 {
+		whole := stock.Whole(settled)
+		m.shortOfRoom.Store(len(whole) > 0 && !m.hasRoom(roomToMerge(whole[0].Bytes())))
 	}
-	if len(t.offers) == 0 && !t.ownTurn {
-		m.release(t.claim)
-		return nil
+	now, before := m.cfg.Clock.Now(), q.due
+	q.due = make(map[run.Extent]*dueGroup, len(due))
+	var groups []plan.Group
+	for _, parts := range due {
+		whole, passed := m.wholeOf(parts), now.Sub(q.lookedAt)
+		g := before[whole]
+		if g == nil {
+			g, passed = new(dueGroup), 0
+		}
+		q.due[whole], g.Wait = g, m.view.Look(whole, g.Wait, passed)
+		if !slices.ContainsFunc(q.busy, func(t *mergeTask) bool { return t.Whole == whole }) {
+			groups = append(groups, plan.Group{Parts: parts, Whole: whole, Number: hash(whole.Through), Wait: g.Wait})
+		}
 	}
-	return t
+	q.lookedAt, m.ready = now, m.view.Merges(groups)
+	q.atWork.Store(int64(len(q.busy) + m.view.AtPeers(groups)))
+	for _, g := range groups { // what is now left to others has not failed
+		if due := q.due[g.Whole]; due.failure != nil && !slices.ContainsFunc(m.ready, func(t plan.Merge) bool { return t.Whole == g.Whole }) {
+			due.failure = nil
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, t := range q.busy {
+		if own := t.claim.merging; own != nil && m.view.GivesWay(t.Whole, now.Sub(own.began)) {
+			t.stop()
+		}
+	}
 }
 
-func (m *merger) findWays(t *mergeTask, waited time.Duration) {
-	var up []plan.Peer
-	whole, taken := t.whole, false
-	for _, peer := range m.peerLists(whole.After) {
-		up, taken = append(up, peer.Peer), taken || peer.Able && slices.Contains(peer.merging, whole.Through)
-		theirs, _ := peer.Runs.Next(whole.After)
-		if !theirs.Covers(whole) {
+// askPeers returns what the peers that are up have and are merging, from a log index on.
+func (m *merger) askPeers(after uint64) (views []plan.Peer) {
+	m.mu.Lock()
+	up := m.watcher.peerViews(m.cfg.Clock.Now())
+	m.mu.Unlock()
+	for _, peer := range m.peers() {
+		if !slices.ContainsFunc(up, func(p plan.Peer) bool { return p.ID == peer.GetId() }) {
 			continue
 		}
-		// An archived one comes through the ledger. Of a wider one, this node's runs must show that it is of this history.
-		parts := m.set.settled().Overlap(theirs.After, theirs.Through)
-		if len(parts) == 0 || parts.Joined(theirs.Level) != theirs.Extent || theirs.Archived || !t.Covers(theirs.Extent) && !m.widen(t.claim, parts) {
-			taken = true
-		} else {
-			t.offers = append(t.offers, mergeOffer{theirs, peer.member})
+		if view, _, err := m.ask(m.ctx, peer, &pb.ListRuns{After: after, Through: m.through}); err == nil {
+			views = append(views, view)
 		}
 	}
-	state := m.layout.Load().state
-	members, joining := nodesOf(state)
-	before := plan.Before(m.cfg.ID, plan.Turns(members, joining, m.spared(state), hash(whole.Through)), up)
-	t.ownTurn = !taken && waited >= time.Duration(before)*mergeStepIn
+	return views
 }
 
-func (m *merger) merge(t *mergeTask) (done bool, _ error) {
-	defer m.release(t.claim)
-	for _, o := range t.offers {
-		j := job{set: m.set, ctx: m.ctx, from: o.from, progressed: func() {}}
-		if j.fetch(o.Run, func(d *catalog.Draft) error { return m.checkOffer(m.ctx, d) }) == nil {
-			return true, nil
+// fill begins the work that there are slots for, and reports whether none is under way. It returns nil once a newer call has come.
+func (m *merger) fill() (changed <-chan struct{}, idle bool) {
+	q := m.q
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if m.replaced {
+		return nil, false
+	} else if q.newest != m && q.newest != nil {
+		q.newest.replaced = true
+		q.changed.Fire()
+	}
+	q.newest = m
+	var busy []plan.Merge
+	for _, t := range q.busy {
+		busy = append(busy, t.Merge)
+	}
+	for _, next := range m.ready {
+		if g := q.due[next.Whole]; g != nil && !m.tried[next.Whole] && m.view.HasSlot(next, busy) {
+			m.tried[next.Whole] = true
+			if g.refused = !m.begin(next, g); g.refused {
+				g.failure = nil
+			} else {
+				busy = append(busy, next)
+			}
 		}
 	}
-	if !t.ownTurn {
+	goesOn := m.few || len(busy) > 0
+	for _, g := range q.due {
+		goesOn = goesOn || !g.refused
+	}
+	q.canMerge.Store(goesOn)
+	return q.changed.Wait(), len(busy) == 0
+}
+
+// begin claims a group, and sets to work on it. With too little room the runs just stay as they are. It needs q.mu.
+func (m *merger) begin(next plan.Merge, g *dueGroup) bool {
+	q, c := m.q, m.claim(next.Parts)
+	if c == nil {
+		return false
+	}
+	ok := m.catalog.Has(next.Parts[0]) && m.hasRoomBeside(c, roomToMerge(c.bytes))
+	for _, o := range next.Offers {
+		ok = ok && (c.Covers(o.Run.Extent) || m.widen(c, m.view.Settled.Overlap(o.Run.After, o.Run.Through)))
+	}
+	if !ok {
+		m.release(c)
+		return false
+	}
+	ctx, stop := context.WithCancel(priority.Background(m.ctx, m.upkeepIsLate))
+	t := &mergeTask{next, c, stop}
+	q.busy = append(q.busy, t)
+	m.tasks.Go(func() {
+		done, err := m.merge(ctx, t)
+		if ctx.Err() != nil { // it has given way, or the call has ended
+			done, err = true, nil
+		}
+		stop()
+		m.release(c)
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.busy, g.Failed, g.failure = slices.DeleteFunc(q.busy, func(other *mergeTask) bool { return other == t }), !done, err
+		q.changed.Fire()
+	})
+	return true
+}
+
+func (m *merger) merge(ctx context.Context, t *mergeTask) (done bool, _ error) {
+	for _, o := range t.Offers {
+		for _, peer := range m.peers() {
+			j := job{set: m.set, ctx: ctx, from: peer, progressed: func() {}}
+			if peer.GetId() == o.From && j.fetch(o.Run, func(d *catalog.Draft) error { return m.checkOffer(ctx, d) }) == nil {
+				return true, nil
+			}
+		}
+	}
+	if !t.Own {
 		return false, nil
 	}
 	m.mu.Lock()
-	t.Extent, t.merging = t.whole, true
+	now := m.cfg.Clock.Now()
+	t.claim.Extent, t.claim.merging = t.Whole, &progress{pacer: priority.PacerOf(ctx), began: now, latest: now}
 	m.mu.Unlock()
-	_, err := m.rewrite(m.ctx, t.group, t.whole.Level, m.First)
+	_, err := m.rewrite(ctx, t.Parts, t.Whole.Level, m.First)
 	return err == nil, err
 }

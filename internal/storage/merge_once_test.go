@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -82,12 +83,12 @@ func TestWindowsAreNotSavedUpForAMergeThatHasNoRoom(t *testing.T) {
 	n := newNode(t, newHistory(1, 1), fs, large)
 	n.addWindows(8, 3000)
 	n.addWindows(14, 2000)
-	if saved := n.savedUp(n.runs()); !slices.Equal(saved, n.runs()[8:16]) {
+	if saved := n.stock().SavedUp(n.runs()); !slices.Equal(saved, n.runs()[8:16]) {
 		t.Errorf("it saves up %v", saved)
 	}
 	fs.free.Store(100 << 10)
-	if must(t, n.tidy(Trims{})); len(n.savedUp(n.runs())) > 0 || len(n.runs()) < 22 {
-		t.Errorf("without room it saves up %d runs, and has the levels %s", len(n.savedUp(n.runs())), levelsOf(n.runs()))
+	if must(t, n.tidy(Trims{})); len(n.stock().SavedUp(n.runs())) > 0 || len(n.runs()) < 22 {
+		t.Errorf("without room it saves up %d runs, and has the levels %s", len(n.stock().SavedUp(n.runs())), levelsOf(n.runs()))
 	}
 	fs.free.Store(1 << 40)
 	n.until("they are merged", func() bool { return n.tidy(Trims{}) == nil && levelsOf(n.runs()) == "0000000022200" })
@@ -108,15 +109,15 @@ func TestABurstDoesNotKeepLaterRunsFromBeingMerged(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, newHistory(1, 1), newMem(1), Options{FanIn: 2, SegmentBytes: small.SegmentBytes, SmallGroup: 20_000})
 	n.addWindows(2, 20_000)
-	n.addWindows(maxUnmerged/2, 20)
+	n.addWindows(plan.MaxUnmerged/2, 20)
 	n.until("only the burst waits", func() bool {
 		must(t, n.tidy(Trims{}))
-		return levelsOf(n.runs()) == "00"+strings.Repeat("1", maxUnmerged/4)
+		return levelsOf(n.runs()) == "00"+strings.Repeat("1", plan.MaxUnmerged/4)
 	})
-	n.addWindows(maxUnmerged/2+4, 20)
+	n.addWindows(plan.MaxUnmerged/2+4, 20)
 	n.until("all but the burst's group are merged twice", func() bool {
 		must(t, n.tidy(Trims{}))
-		return levelsOf(n.runs()) == "11"+strings.Repeat("2", maxUnmerged/4)+"1"
+		return levelsOf(n.runs()) == "11"+strings.Repeat("2", plan.MaxUnmerged/4)+"1"
 	})
 	n.check()
 }
@@ -144,7 +145,7 @@ func TestWindowsThatHoldUpTheArchiveAreMergedInAHurryAndSideBySide(t *testing.T)
 	n := newNode(t, newHistory(1, 1), fs, Options{FanIn: 2, SmallGroup: 1, KeepLocal: time.Hour,
 		Bucket: archive.Folder{FS: newMem(9), Dir: "cluster"}})
 	must(t, n.tryAttach())
-	n.addWindows(2*busyGroups, tinyGroup/2+100)
+	n.addWindows(2*plan.BusyGroups, plan.TinyGroup/2+100)
 	if n.noteLateness(); n.late.Load() {
 		t.Fatal("upkeep is late before anything is due")
 	}
@@ -156,7 +157,7 @@ func TestWindowsThatHoldUpTheArchiveAreMergedInAHurryAndSideBySide(t *testing.T)
 	defer release()
 	tidied := make(chan error, 1)
 	go func() { tidied <- n.tidy(Trims{}, JobMergeWindows) }()
-	eventually(t, "two merges have begun", func() bool { return fs.waiting.Load() == lateAtOnce })
+	eventually(t, "all merges have begun", func() bool { return fs.waiting.Load() == plan.BusyGroups })
 	release()
 	must(t, <-tidied)
 	n.settle()

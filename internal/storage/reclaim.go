@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -215,7 +216,7 @@ func (e *estimate) count(trims Trims, now clock.Instant) {
 func (r round) mergeSparse(looked catalog.Runs) (failure error) {
 	for group := range r.groups(r.settled()) {
 		if group[0].Level < topLevel && !group[0].Archived || group[0].Events > 0 && len(looked.Overlap(group[0].After, group[len(group)-1].Through)) == 0 ||
-			!isSparse(group, r.estimates.indexBytes) ||
+			!plan.IsSparse(group, r.estimates.indexBytes) ||
 			slices.ContainsFunc(group, func(in catalog.Run) bool { return !r.mayRewrite(in) }) {
 			continue
 		}

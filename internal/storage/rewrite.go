@@ -88,6 +88,13 @@ func (s *set) withContents(ctx context.Context, w rewriting, use func(run.Conten
 	return use(contents)
 }
 
+// raiseCuts marks where the runs of the skipped level would have ended, so that a run comes apart in the same way however it was merged.
+func raiseCuts(cuts []run.Cut, fanIn int) {
+	for i := fanIn - 1; i < len(cuts); i += fanIn {
+		cuts[i].Level = 1
+	}
+}
+
 // checkDraft compares a draft with the runs that it is to replace. allow may change what is expected.
 func (s *set) checkDraft(ctx context.Context, d *catalog.Draft, w rewriting, allow func(*run.Contents, *catalog.Handle)) error {
 	h, err := d.Hold()
@@ -104,7 +111,7 @@ func (s *set) checkDraft(ctx context.Context, d *catalog.Draft, w rewriting, all
 		})
 	}
 	// One way unpacks what the draft has dropped of its parts, and the other what it has kept.
-	if err = check(w.through == nil && 2*int64(d.Events) > eventsIn(w.parts)); errors.Is(err, run.ErrSumDiffers) {
+	if err = check(w.through == nil && 2*int64(d.Events) > w.parts.Events()); errors.Is(err, run.ErrSumDiffers) {
 		err = check(false)
 	}
 	if errors.Is(err, run.ErrDiffers) {

@@ -49,11 +49,11 @@ func TestAMergeWaitsForRoomForItsScratchFilesToo(t *testing.T) {
 		n.history.cut()
 	}
 	n.seal()
-	fs.free.Store(uint64(roomToMerge(n.runs().Bytes() + eventsIn(n.runs()))))
+	fs.free.Store(uint64(roomToMerge(n.runs().Bytes() + n.runs().Events())))
 	if must(t, n.tidy(Trims{})); levelsOf(n.runs()) != "000" {
 		t.Errorf("with a byte to spare for each event, the runs have the levels %s", levelsOf(n.runs()))
 	}
-	fs.free.Store(uint64(roomToMerge(n.runs().Bytes() + 16*eventsIn(n.runs()))))
+	fs.free.Store(uint64(roomToMerge(n.runs().Bytes() + 16*n.runs().Events())))
 	if must(t, n.tidy(Trims{})); levelsOf(n.runs()) != "1" {
 		t.Errorf("with room, the runs have the levels %s", levelsOf(n.runs()))
 	}

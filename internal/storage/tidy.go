@@ -11,6 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 // The jobs that rewrite sealed runs go on side by side, so that a long one holds up no other. Each claims the runs
@@ -21,13 +23,11 @@ const roundLasts = 5 * time.Second
 
 // upkeep is the state of a set's jobs.
 type upkeep struct {
-	// jobs keep a former leader's call from overlapping the present one's. Each guards its job's state below.
+	// jobs keep a former leader's call from overlapping the present one's. Calls for merging hold theirs only while they begin.
 	jobs      [Jobs]sync.Mutex
-	merges    [topLevel]merges
+	merges    [topLevel]mergeQueue
 	estimates estimates
 
-	// canMerge says, by level, that the latest pass met few runs, or had room to merge some.
-	canMerge [topLevel]atomic.Bool
 	// late says that work has piled up, and shortOfRoom that the disk has no room to merge windows straight to the top level.
 	late, shortOfRoom atomic.Bool
 
@@ -43,8 +43,25 @@ type claim struct {
 	bytes, scratch int64
 	// ending is the set's erasure.ending when the job began.
 	ending uint64
-	// merging says that the node is making a merged run itself, so that its peers need not.
-	merging bool
+	// merging, unless nil, says that the node is making a merged run itself, so that its peers need not.
+	merging *progress
+}
+
+// A merge that has got through no bytes for this long is no longer told of, so that a peer steps in.
+const mergeStalls = 20 * time.Second
+
+// progress follows a job by its Pacer. It needs the set's lock.
+type progress struct {
+	pacer         *priority.Pacer
+	bytes         int64
+	began, latest clock.Instant
+}
+
+func (p *progress) goesOn(now clock.Instant) bool {
+	if bytes := p.pacer.Bytes(); bytes != p.bytes {
+		p.bytes, p.latest = bytes, now
+	}
+	return now.Sub(p.latest) < mergeStalls
 }
 
 // round is one call of Tidy.
@@ -62,7 +79,8 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 		return fmt.Errorf("there is no job %d", job)
 	}
 	s.jobs[job].Lock()
-	defer s.jobs[job].Unlock()
+	unlock := sync.OnceFunc(s.jobs[job].Unlock)
+	defer unlock()
 	r := round{set: s, Trims: trims, ctx: ctx, through: sealed.Index, incarnation: s.node.incarnation.Load(), archive: new(archiveVisit)}
 	if !s.hasCut(sealed) {
 		return errNotAllowed
@@ -78,7 +96,7 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 			r.repairer.MendObjects(ctx)
 		}
 	}
-	return r.mergeAll(uint8(job - JobMergeWindows))
+	return r.mergeAll(uint8(job-JobMergeWindows), unlock)
 }
 
 // hasCut reports whether the ledger has a cut, with the same history before it.

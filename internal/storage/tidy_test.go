@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -121,7 +122,7 @@ func TestANodeSaysWhenItsUpkeepIsBehind(t *testing.T) {
 	t.Parallel()
 	h := newHistory(4, 5)
 	n := newNode(t, h, newMem(1), small)
-	for range maxUnmerged + behindGroups*small.FanIn {
+	for range plan.MaxUnmerged + plan.BehindGroups*small.FanIn {
 		h.cut()
 	}
 	if n.seal(); !strings.Contains(n.report().GetProblem(), "behind with merging") {
@@ -150,7 +151,7 @@ func TestANodeAsksForFewerAppendsOnlyWhileItCanMerge(t *testing.T) {
 		n.seal()
 		return n.report().GetMergeBacklog()
 	}
-	grow(maxUnmerged + behindGroups*small.FanIn)
+	grow(plan.MaxUnmerged + plan.BehindGroups*small.FanIn)
 	mem.SetFull(true)
 	must(t, n.tidy(Trims{}, JobMergeWindows))
 	if mem.SetFull(false); grow(10) > 0 {
@@ -175,7 +176,7 @@ func TestLargeRunsThatAreMostlyMarksAreDueForMerging(t *testing.T) {
 	n := newNode(t, h, newMem(1), unmerged)
 	h.grow(200)
 	n.seal()
-	sparse := func() bool { return isSparse(n.runs(), n.indexBytes) }
+	sparse := func() bool { return plan.IsSparse(n.runs(), n.indexBytes) }
 	if sparse() {
 		t.Error("runs that have lost nothing are sparse")
 	}
@@ -183,7 +184,7 @@ func TestLargeRunsThatAreMostlyMarksAreDueForMerging(t *testing.T) {
 		h.trim(id+1, 1<<40)
 	}
 	n.apply()
-	if n.reclaim(false); !sparse() || eventsIn(n.runs()) == 0 {
-		t.Errorf("with %d events left in %d bytes, the runs are sparse: %v", eventsIn(n.runs()), n.runs().Bytes(), sparse())
+	if n.reclaim(false); !sparse() || n.runs().Events() == 0 {
+		t.Errorf("with %d events left in %d bytes, the runs are sparse: %v", n.runs().Events(), n.runs().Bytes(), sparse())
 	}
 }

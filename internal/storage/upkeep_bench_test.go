@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -50,9 +51,9 @@ func writeHistory(b *testing.B, fs disk.FS, windows uint64, streams wire.ShardID
 	defer c.Close()
 	for at := uint64(0); at < windows; {
 		level, size := uint8(2), uint64(256)
-		if windows-at < maxUnmerged+16 {
+		if windows-at < plan.MaxUnmerged+16 {
 			level, size = 0, 1
-		} else if windows-at < maxUnmerged*17+256 {
+		} else if windows-at < plan.MaxUnmerged*17+256 {
 			level, size = 1, 16
 		}
 		runs++

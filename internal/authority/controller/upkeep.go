@@ -21,12 +21,13 @@ const UpkeepPause = time.Second
 // goes on by itself. The node reports each job's failures, and the next round tries again.
 func (c *Controller) startUpkeep(ctx context.Context, n *Node) {
 	c.tasks.Go(func() {
-		// The last of a set's flags is for the archive.
-		var busy [sets.Max][storage.Jobs + 1]atomic.Bool
-		start := func(busy *atomic.Bool, round func()) {
-			if !busy.Swap(true) {
+		// The last of a set's counts is for the archive.
+		var busy [sets.Max][storage.Jobs + 1]atomic.Int32
+		start := func(busy *atomic.Int32, most int32, round func()) {
+			if busy.Load() < most {
+				busy.Add(1)
 				c.tasks.Go(func() {
-					defer busy.Store(false)
+					defer busy.Add(-1)
 					round()
 				})
 			}
@@ -34,9 +35,9 @@ func (c *Controller) startUpkeep(ctx context.Context, n *Node) {
 		clock.Every(ctx, c.cfg.Clock, UpkeepPause, func() {
 			c.eachSet(n, func(s *RaftView, set wire.SetID, lead bool) {
 				for job := range storage.Jobs {
-					start(&busy[set][job], func() { c.tidy(ctx, s, n, set, job, lead) })
+					start(&busy[set][job], job.AtOnce(), func() { c.tidy(ctx, s, n, set, job, lead) })
 				}
-				start(&busy[set][storage.Jobs], func() {
+				start(&busy[set][storage.Jobs], 1, func() {
 					for c.archive(ctx, s, n, set, lead) {
 						continue
 					}

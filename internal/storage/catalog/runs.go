@@ -53,6 +53,14 @@ func (rs Runs) Bytes() (sum int64) {
 	return sum
 }
 
+// Events adds up the runs' events.
+func (rs Runs) Events() (sum int64) {
+	for _, r := range rs {
+		sum += int64(r.Events)
+	}
+	return sum
+}
+
 // From returns the runs that end above an index.
 func (rs Runs) From(after uint64) Runs {
 	return rs[sort.Search(len(rs), func(i int) bool { return rs[i].Through > after }):]

@@ -86,6 +86,9 @@ func (p *Pacer) Worked(bytes int) {
 	}
 }
 
+// Bytes returns how many the job has gone through.
+func (p *Pacer) Bytes() int64 { return p.worked.Load() }
+
 // yield skips the offers that would leave the job less than its part of the time. Beside a thread that never sleeps, each would cost it a whole turn.
 func (p *Pacer) yield(offer func()) {
 	var clk clock.System
