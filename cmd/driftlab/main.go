@@ -158,6 +158,7 @@ type hostCommand struct {
 	Start    string        `required:"" placeholder:"TIME" help:"When the warm-up starts, in Unix seconds or RFC 3339. Leave time for every shard to be granted."`
 	Dir      string        `required:"" placeholder:"DIR" help:"The folder for data and logs."`
 	Record   string        `required:"" placeholder:"DIR" help:"The folder to leave the record in."`
+	Archive  string        `placeholder:"ADDRESS" help:"The archive, as the nodes' own flag takes it, for a scenario with history.archive_after."`
 	Port     int           `default:"7400" help:"The first of 100 ports. Without --tls, they are open to whoever can reach them."`
 	Bind     string        `placeholder:"IP" help:"Listen on this address, such as 0.0.0.0, and not on that of --self."`
 	Zone     string        `placeholder:"NAME" help:"The zone that this host is in. Its nodes and clients are told."`
@@ -176,7 +177,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	}
 	return lab.RunPart(ctx, s, lab.Part{
 		Self: c.Self, Servers: c.Servers, Storage: c.Storage, Gateways: c.Gateways, Fleet: c.Fleet, Readers: c.Readers, Port: c.Port, Bind: c.Bind,
-		Zone: c.Zone, Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
+		Zone: c.Zone, Archive: c.Archive, Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
 	}, c.options(c.Dir))
 }
 

@@ -37,7 +37,9 @@ func (h *host) useArchive() {
 		if h.indexCache > 0 {
 			p.args = append(p.args, fmt.Sprint("--index-cache=", h.indexCache, "B"))
 		}
-		p.env = append(p.env, bucket.Env()...)
+		if h.bucket != nil {
+			p.env = append(p.env, bucket.Env()...)
+		}
 	}
 }
 

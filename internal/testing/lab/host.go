@@ -45,7 +45,7 @@ type host struct {
 	record string
 	access access
 	cores  cores
-	// archive is an address, or "" if there is none. bucket is what answers there, unless it is a folder.
+	// archive is an address, or "" if there is none. bucket is what answers there, if that is the lab's mock.
 	archive string
 	bucket  *bucket.Bucket
 

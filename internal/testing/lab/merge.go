@@ -108,6 +108,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, 
 	r.FillPhases(phases)
 	run.fillFaults(r)
 	r.FillLasting()
+	run.fillUpkeep(r)
 	if i := slices.IndexFunc(s.Readers, func(r scenario.Reader) bool { return r.At.Duration > 0 && r.Kind != scenario.Prefix }); i >= 0 {
 		r.FillCatchUp(int(s.Readers[i].At.Seconds()))
 	}

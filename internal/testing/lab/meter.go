@@ -34,6 +34,8 @@ type usage struct {
 	RSS, PeakRSS uint64
 	OpenFiles    int   // of the process that has most; counted only now and then
 	DiskBytes    int64 // of all the nodes' data; counted as seldom
+	// Backlogs has each server and storage node, by name.
+	Backlogs map[string]backlog `json:",omitempty"`
 }
 
 // meter writes a usage for each second. Without /proc they are all zero. A process that is killed
@@ -41,6 +43,7 @@ type usage struct {
 func (h *host) meter(ctx context.Context) {
 	processes, spent := h.own(allRoles...), map[int]float64{} // by pid
 	seconds, started := int(h.scenario.Duration.Seconds()), false
+	runs := runWatch{}
 	var before usage // its counts are since the host started
 	for second := -1; second < seconds; second++ {
 		due := h.start().Add(time.Duration(second+1) * time.Second)
@@ -50,11 +53,14 @@ func (h *host) meter(ctx context.Context) {
 		if !sleepUntil(ctx, due) && time.Now().Before(due) {
 			return
 		}
-		u := usage{Second: second, ServerCPU: map[uint64]float64{}}
+		u := usage{Second: second, ServerCPU: map[uint64]float64{}, Backlogs: map[string]backlog{}}
 		count := second%30 == 0 || second == seconds-1
 		for _, p := range processes {
 			pid, _ := p.state()
 			u.measure(p, pid, spent, count)
+			if p.role.hasDisk() {
+				u.Backlogs[p.name] = runs.look(p.dir)
+			}
 		}
 		if len(h.own(serverRole, storageRole)) > 0 {
 			u.Written = gained(&before.Written, deviceWritten(h.data()))

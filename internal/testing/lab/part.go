@@ -34,6 +34,8 @@ type Part struct {
 	Bind string
 	// Zone is the name that this host's nodes and clients are given for their zone, if any.
 	Zone string
+	// Archive is the address of the archive, for a scenario that has one. The nodes take its credentials from the environment.
+	Archive string
 	// TLS turns on TLS and keys.
 	TLS Credentials
 	// Start is when the warm-up starts. Every shard should be held by then.
@@ -125,8 +127,10 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
 	case s.Cluster.Zones > 0:
 		return errors.New("cluster.zones works only in a run on one machine: across machines, the network has its own distances, and --zone names each host's zone")
-	case s.History.HasArchive():
-		return errors.New("an archive, as with history.archive_after or history.bucket_delay, works only in a run on one machine")
+	case s.History.BucketDelay.Duration > 0:
+		return errors.New("the mock of S3, which history.bucket_delay asks for, works only in a run on one machine: give a real bucket with --archive")
+	case s.History.HasArchive() != (p.Archive != ""):
+		return errors.New("across machines, history.archive_after and --archive need each other")
 	case s.History.TrimAfter.Duration > 0 && s.Fleet.Shards > check.MostSharedShards:
 		return fmt.Errorf("across machines, history.trim_after works with at most %d shards", check.MostSharedShards)
 	case len(p.Fleet) == 0:
@@ -196,6 +200,12 @@ func (h *host) layOutAcross(part *Part) error {
 		p.args = append([]string{"storage", "--id", strconv.FormatUint(p.id(), 10), "--dir", p.dir,
 			"--listen", addr(listen, ports), "--peer-addr", p.peer, "--peer-listen", addr(listen, ports+1)}, common(members)...)
 	}
+	if h.archive = part.Archive; filepath.IsAbs(h.archive) {
+		if err := os.MkdirAll(filepath.Join(h.archive, cluster), 0o700); err != nil {
+			return err
+		}
+	}
+	h.useArchive()
 	for i, host := range part.Gateways {
 		p := h.add(gatewayRole, i, host)
 		p.door, p.args = addr(host, gatewayPorts+i), append([]string{"gateway",

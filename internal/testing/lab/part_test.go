@@ -159,6 +159,40 @@ func TestTrimmingAcrossHosts(t *testing.T) {
 	}
 }
 
+func TestAnArchiveAcrossHosts(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("runs a cluster for half a minute, on several loopback addresses")
+	}
+	t.Parallel()
+	s := load(t, "ci/storage-crashes.toml", "duration=5s", "history={archive_after='1ms', window_bytes=65536, fan_in=2}", "fault=[]")
+	s.Expect = nil
+	shared := Part{
+		Servers: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, Fleet: []string{"127.0.0.3"}, Self: "127.0.0.1",
+		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
+	}
+	if err := shared.validate(s); err == nil || !strings.Contains(err.Error(), "--archive") {
+		t.Errorf("a part without an archive gave %v", err)
+	}
+	shared.Archive = t.TempDir()
+	records, _ := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error { return RunPart(ctx, s, part, o) })
+	r, err := Merge(t.Context(), s, MergeOptions{Records: records})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantSafe(t, r, 0)
+	// A busy machine may archive nothing before the run ends.
+	for patience := time.Now().Add(time.Minute); sleep(t.Context(), pollEvery); {
+		if objects, _ := filepath.Glob(filepath.Join(shared.Archive, "*", "*.run")); len(objects) > 0 {
+			break
+		} else if time.Now().After(patience) {
+			t.Fatal("no run has reached the archive")
+		}
+	}
+	if r.Upkeep.MostBacklogMiB == 0 || len(r.Server.Each) != 3 {
+		t.Errorf("upkeep is %+v, and the servers are %+v", r.Upkeep, r.Server.Each)
+	}
+}
+
 // Two hosts have three storage nodes each, of different sets, and a third has the one that is added.
 func TestStorageSetsAcrossHosts(t *testing.T) {
 	if testing.Short() || runtime.GOOS != "linux" {

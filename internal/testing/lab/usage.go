@@ -1,7 +1,9 @@
 package lab
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/testing/lab/report"
 )
@@ -61,6 +63,21 @@ func ratio(a, b float64) float64 {
 	return a / b
 }
 
+// eachServer covers the timed part, which has so many seconds.
+func (r *run) eachServer(seconds int) []report.OneServer {
+	byID, each := map[uint64]spent{}, []report.OneServer{}
+	for _, u := range r.usages {
+		for id, cpu := range u.ServerCPU {
+			s := byID[id]
+			byID[id] = spent{servers: s.servers + cpu, host: s.host + u.HostCPU, stolen: s.stolen + u.StolenCPU}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		each = append(each, report.OneServer{ID: id, Cores: byID[id].servers / float64(seconds), StealPercent: byID[id].stealPercent()})
+	}
+	return each
+}
+
 func (r *run) fillUsage(out *report.Report) {
 	server, seconds := &out.Server, int(math.Floor(r.scenario.Duration.Seconds()))
 	for _, u := range r.usages {
@@ -81,6 +98,7 @@ func (r *run) fillUsage(out *report.Report) {
 	server.CPUMicrosPerEvent, server.WrittenBytesPerEvent = all.perEvent(1e6*all.nodes()), all.perEvent(all.written)
 	server.CrossZoneBytesPerEvent, server.PacketsPerEvent = all.perEvent(all.crossed), all.perEvent(all.packets)
 	out.CPU, out.Setup.StealPercent = all.cpu(), all.stealPercent()
+	server.Each = r.eachServer(seconds)
 
 	for from, stretch := range map[int]*report.Stretch{0: &out.First, seconds - out.Last.Seconds: &out.Last} {
 		s := r.spentIn(out.Timeline, from, from+stretch.Seconds)

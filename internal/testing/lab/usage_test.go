@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/testing/lab/report"
@@ -22,6 +23,9 @@ func TestUsageIsReportedForAnEventAndForEachEnd(t *testing.T) {
 	}
 	if out.First.CPU.Servers != 8 || out.Last.CPU.Servers != 28 || out.Last.ConfirmedPerS != 250_000 {
 		t.Errorf("the first second is %+v, and the last %+v", out.First, out.Last)
+	}
+	if want := []report.OneServer{{ID: 1, Cores: 2.5, StealPercent: 25}, {ID: 2, Cores: 2, StealPercent: 25}}; !slices.Equal(out.Server.Each, want) {
+		t.Errorf("the servers used %+v, want %+v", out.Server.Each, want)
 	}
 	if s := out.Server; out.Setup.StealPercent != 25 || s.CrossZoneBytesPerEvent != 300 || s.PacketsPerEvent != 3 || s.FleetCores != 5 || s.CPUMicrosPerEvent != 30 {
 		t.Errorf("steal is %v%%, and the rest %+v", out.Setup.StealPercent, s)

@@ -61,6 +61,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 			r.plot("Grants", false, func(s Second) float64 { return float64(s.Grants) }),
 			r.plot("Leader's id", false, func(s Second) float64 { return float64(s.Leader) }),
 			r.plot("Memory of the largest node, in MiB", false, func(s Second) float64 { return s.RSSMiB }),
+			r.plot("Sealed and not archived on one node, in MiB", false, func(s Second) float64 { return s.Upkeep.BacklogMiB() }),
 		},
 	})
 }

@@ -57,6 +57,7 @@ type Report struct {
 	Overload Overload `json:"overload"`
 	Lasting  Lasting  `json:"lasting"`
 	CatchUp  CatchUp  `json:"catch_up"`
+	Upkeep   Upkeep   `json:"upkeep"`
 
 	EventsChecked     int64 `json:"events_checked"`
 	EventsCompared    int64 `json:"events_compared"`
@@ -127,6 +128,15 @@ type Server struct {
 
 	CrossZoneBytesPerEvent float64 `json:"cross_zone_bytes_per_event"`
 	PacketsPerEvent        float64 `json:"packets_per_event"`
+
+	Each []OneServer `json:"each"`
+}
+
+// OneServer is what a server used, and how much of its host's time the hypervisor kept.
+type OneServer struct {
+	ID           uint64  `json:"id"`
+	Cores        float64 `json:"cores"`
+	StealPercent float64 `json:"steal_percent"`
 }
 
 // CPU is the microseconds that all processes of a kind spent for each confirmed event.
@@ -226,6 +236,8 @@ type Second struct {
 
 	StealPercent     float64 `json:"steal_percent"`      // of the worst host
 	BusiestTimesMean float64 `json:"busiest_times_mean"` // as in Balance, over the five seconds that it is among
+
+	Upkeep UpkeepSecond `json:"upkeep"`
 }
 
 // Fault is one fault as it happened, in seconds of the timed part.

@@ -106,6 +106,16 @@ func (r *Report) summary() (rows [][2]string) {
 				n.Start.RSSMiB, n.End.RSSMiB, n.Start.Goroutines, n.End.Goroutines, n.Start.OpenFiles, n.End.OpenFiles, n.End.UpS)
 		}
 	}
+	if u := r.Upkeep; u.SealedMiBPerS > 0 {
+		add("upkeep", "a node sealed %s and archived %s MiB a second; its backlog grew by %s%% of that", u.SealedMiBPerS, u.ArchivedMiBPerS, u.GrowthPercent)
+		add("backlog", "at most %s MiB, %s unmerged runs and %s MiB merged; level %s s after the faults",
+			u.MostBacklogMiB, float64(u.MostUnmergedRuns), u.MostMergedMiB, u.RecoveryS)
+	}
+	if r.Setup.Hosts > 1 {
+		for _, s := range r.Server.Each {
+			add(fmt.Sprint("server ", s.ID), "%s cores, steal %s%%", s.Cores, s.StealPercent)
+		}
+	}
 	add("cores", "leader %s, all nodes %s, fleet %s, of %s", r.Server.LeaderCores, r.Server.AllCores, r.Server.FleetCores, float64(r.Setup.Cores))
 	add("an event", "%s µs of the nodes' CPU, %s bytes written to their disks", r.Server.CPUMicrosPerEvent, r.Server.WrittenBytesPerEvent)
 	add("CPU for an event", "servers %s (leader %s), storage %s, gateways %s, fleet %s, readers %s µs",
