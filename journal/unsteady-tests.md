@@ -16,6 +16,7 @@ No change here eases what a test demands.
 | `TestANodeThatHasSeenALostCommitHaltsTheCluster` | It failed once on overloaded cores, and its output was not kept. A second failure, on starved cores, was no fault: its two minutes ran out among the 500 trims of its set-up, which were still being committed, before the nodes that know better had been started. The first may have been the same | Nothing was changed | 92 further runs passed, with `GOMAXPROCS=32` and up to 17 processes on four cores. So did 320 later ones of the code of 0.7.0, with all output kept: 144 in 12 processes on four busy cores, 96 in 24, and 80 that were stopped at random for up to 1.2 s, about three times for each second that they ran |
 | `TestALostObjectOfWhichOneNodeHasTheIndexCostsNoEarlierEvent` | It is not known. It failed once in a build that evicts every index, which CI does not run | Nothing was changed | 24 further runs of such a build passed on crowded cores, and so did 36 more for release 0.8.0, six at a time on four busy cores |
 | `TestCrashWhileStoringSortingAndMerging` | The bundle log refuses a bundle before the node names the problem. In between, the test saw no problem and no work left, and looked for a run that had never been made | The work counts as done only if every bundle was stored, so the test now demands that the node names the problem | It panicked once. With the naming delayed by 50 ms, it panicked in the same way before, and passes now |
+| `TestJava/ANewClientGoesBySignedBulletins` | A client with one address waits 0.5 s for its bulletin, and then makes a handshake there, which the rule forbids. A new JVM on starved cores seems to need longer | Nothing was changed. Leaving the check of the signature out of the 0.5 s was tried | It failed once when all of Java's rules ran on four cores. With eight runs at once on four busy cores, two failed without that change and one with it, which shows no gain |
 
 ## How they were hunted
 
