@@ -93,6 +93,7 @@ connections that are within the share B, so that one client's flood does not shu
 
 | What | Limit | Past it |
 | --- | --- | --- |
+| Unanswered queries, from all doors together | as at a door, by the same rule | unavailable, and the door asks another server |
 | Entries waiting at the leader | 1 GiB | doors push back long before |
 | Appends in the log that are not yet applied | what it commits in about 100 ms, from 128 KiB to 16 MiB | they wait at the leader |
 | Ticks in the log that are not yet applied | one, or an eighth of the shortest lease up to 2 s | service time falls behind |

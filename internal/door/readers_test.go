@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -60,17 +59,17 @@ func TestAFloodOfReadsCrowdsOutNeitherItsOwnRenewalsNorOtherReaders(t *testing.T
 	flood, other := r.greet(), r.greet()
 	r.deafen()
 	var requests []byte
-	for id := range uint64(upstream.CalmPlaces + 1) {
+	for id := range uint64(wire.CalmPlaces + 1) {
 		requests = wire.AppendFrame(requests, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1<<32+id), readRequest))
 	}
 	must(flood.Write(requests))
-	if e := flood.reply().GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE || r.places() != upstream.CalmPlaces {
+	if e := flood.reply().GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE || r.places() != wire.CalmPlaces {
 		t.Fatalf("the door took %d, and then said %v", r.places(), e)
 	}
 	flood.ask(renewRequest)
 	<-r.servers[0].Bundles
 	other.ask(readRequest)
-	if other.sync(); r.places() != upstream.CalmPlaces+1 {
+	if other.sync(); r.places() != wire.CalmPlaces+1 {
 		t.Error("its neighbour's read was refused")
 	}
 }

@@ -33,7 +33,7 @@ type asked struct {
 	withdraw context.CancelFunc
 }
 
-// serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
+// serveQueries answers a door's queries, each in its own goroutine.
 func (r *Replica) serveQueries(conn net.Conn, from uint64) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
@@ -73,11 +73,17 @@ func (r *Replica) serveQueries(conn net.Conn, from uint64) {
 		if wire.IsWithdrawal(body) {
 			continue
 		}
+		who, places := caller{out, req.GetCaller()}, wire.Places(len(body)+wire.ItemCost(req))
+		if !r.queries.take(who, req, places) {
+			out.SendCall(wire.TypeReply, id, pb.Failure(r.unavailable("is full of unanswered reads: add a server, or have fewer readers wait")))
+			continue
+		}
 		a := &asked{Replica: r, from: from, key: req.GetKeyId(), binding: req.GetKeyBinding()}
 		a.push = query.NewPush(req.GetPushBytes())
 		a.ctx, a.withdraw = context.WithCancel(ctx)
 		running.Store(id, a)
 		go func() {
+			defer r.queries.giveBack(who, places)
 			defer a.withdraw()
 			defer running.CompareAndDelete(id, a)
 			a.reply(out, id, req)

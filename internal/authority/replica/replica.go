@@ -91,6 +91,7 @@ type Replica struct {
 	layout  atomic.Pointer[pb.Layout] // the machine's
 
 	readers    *query.Readers
+	queries    queryPlaces
 	controller *controller.Controller
 	// retentionNotes are the leader's, for the status.
 	retentionNotes atomic.Pointer[[]query.Note]

@@ -13,7 +13,6 @@ import (
 const (
 	// retryBeats is how long a query may fail on every server before its client is told.
 	retryBeats    = beatsPerSecond
-	maxQueries    = 1 << 18
 	maxQueryBytes = 128 << 10
 )
 
@@ -78,8 +77,8 @@ func (qs *Queries) add(req *pb.Request, r route, reply Reply) {
 		return
 	}
 	defer qs.mu.UnlockLow(qs.mu.LockLow())
-	if len(qs.pending) >= maxQueries {
-		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door has %d queries unanswered: add a gateway", maxQueries))
+	if len(qs.pending) >= wire.MaxQueries {
+		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door has %d queries unanswered: add a gateway", wire.MaxQueries))
 		return
 	}
 	qs.start(q)

@@ -8,17 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// Readers' queries count for one place, and one more for each placeBytes. Below CalmPlaces in all the door
-// takes any. Above, it takes only those of a connection that has few, and it keeps the rest of maxQueries
-// for sessions and for itself.
-const (
-	placeBytes    = 4 << 10
-	CalmPlaces    = maxQueries / 2
-	fewPlaces     = 256
-	maxPlaces     = maxQueries * 3 / 4
-	sessionPlaces = maxQueries * 7 / 8
-	maxRepeats    = 64
-)
+const maxRepeats = 64
 
 // reader is a connection that has queries unanswered.
 type reader struct {
@@ -48,16 +38,12 @@ func (qs *Queries) Read(conn net.Conn, call uint64, req *pb.Request, reply Reply
 	asked := len(q.request)
 	q.request = wire.AppendMessage(q.request, &pb.Request{Caller: r.number, PageBytes: pageBytes})
 	q.asked = q.request[:asked]
-	limit := maxPlaces
-	if changes := req.GetChanges(); changes != nil && changes.GetWaitMs() == 0 { // a lease depends on it
-		limit = sessionPlaces
-	}
 	switch earlier := r.calls[call]; {
 	case earlier != nil && bytes.Equal(earlier.asked, q.asked):
 		earlier.repeats = min(earlier.repeats+1, maxRepeats)
 	case earlier != nil:
 		reply(wire.Failure(pb.Code_CODE_INVALID, "the id %d belongs to another request that is unanswered", call))
-	case qs.places >= limit || qs.places >= CalmPlaces && r.places >= fewPlaces:
+	case !wire.HasPlace(req, qs.places, r.places):
 		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door is full of unanswered reads, and %d are this connection's: add a gateway", len(r.calls)))
 	default:
 		if qs.readers == nil {
@@ -77,7 +63,7 @@ func (qs *Queries) Places() int {
 	return qs.places
 }
 
-func (q *query) places() int { return 1 + (len(q.request)+q.items)/placeBytes }
+func (q *query) places() int { return wire.Places(len(q.request) + q.items) }
 
 func (qs *Queries) count(q *query, places int) {
 	q.reader.places += places
