@@ -121,10 +121,12 @@ var (
 )
 
 func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(r.Body)
+	received := bytes.NewBuffer(make([]byte, 0, max(r.ContentLength, 0)+bytes.MinRead))
+	_, err := received.ReadFrom(r.Body)
 	if err != nil {
 		return // the caller has gone
 	}
+	body := received.Bytes()
 	key, query, delay := keyOf(r.URL.Path), r.URL.Query(), b.delay
 	if query.Has("list-type") || query.Has("versions") {
 		delay *= pageDelays
@@ -263,8 +265,17 @@ func (b *Bucket) continueUpload(r *http.Request, query url.Values, body []byte) 
 		for _, n := range slices.Sorted(maps.Keys(u.parts)) {
 			parts = append(parts, u.parts[n])
 		}
-		if b.put(u.key, bytes.Join(parts, nil)); u.summed {
-			sum := crc32.Checksum(b.objects[u.key], crc32.MakeTable(crc32.Castagnoli))
+		// Joining a large object takes up to a second, for which a real store would hold up no other request.
+		b.mu.Unlock()
+		data := bytes.Join(parts, nil)
+		sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+		b.mu.Lock()
+		if _, exists := b.objects[u.key]; exists && r.Header.Get("If-None-Match") == "*" {
+			return "", errExists
+		} else if b.uploads[id] != u {
+			return "", errNoUpload
+		}
+		if b.put(u.key, data); u.summed {
 			b.sums[u.key] = base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 		}
 		reply = element("CompleteMultipartUploadResult", "")
