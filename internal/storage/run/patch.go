@@ -172,7 +172,7 @@ func (p *Patch) replaceBlock(w *writer, c *FileCursor, kept *firsts) ([]byte, er
 	}
 	if own.endGroup(); c.err != nil || own.err != nil {
 		return nil, cmp.Or(c.err, own.err)
-	} else if own.filling.count > 1 || own.offset > 0 {
+	} else if own.filling.count > 1 || len(own.pages) > 0 {
 		return nil, noPatch("a block's spans no longer fit one group")
 	}
 	g := &own.filling.groups[0]
