@@ -34,11 +34,37 @@ func (r *Reader) Next() uint64 {
 	return v
 }
 
-// Signed takes a number that binary.AppendVarint wrote.
-func (r *Reader) Signed() int64 {
-	v := r.Next()
-	return int64(v>>1) ^ -int64(v&1)
+// Fill takes a row of numbers, more quickly than Next would.
+func (r *Reader) Fill(numbers []uint64) {
+	rest, at := r.Rest, 0
+	for i := range numbers {
+		word := uint64(0x80808080)
+		if at+4 <= len(rest) {
+			word = uint64(binary.LittleEndian.Uint32(rest[at:]))
+		}
+		switch low := word&0x7f | word&0x7f00>>1; {
+		case word&0x80 == 0:
+			numbers[i], at = word&0x7f, at+1
+		case word&0x8000 == 0:
+			numbers[i], at = low, at+2
+		case word&0x800000 == 0:
+			numbers[i], at = low|word&0x7f0000>>2, at+3
+		case word&0x80000000 == 0:
+			numbers[i], at = low|word&0x7f0000>>2|word&0x7f000000>>3, at+4
+		default:
+			r.Rest = rest[at:]
+			numbers[i] = r.Next()
+			rest, at = r.Rest, 0
+		}
+	}
+	r.Rest = rest[at:]
 }
+
+// Signed takes a number that binary.AppendVarint wrote.
+func (r *Reader) Signed() int64 { return Unzigzag(r.Next()) }
+
+// Unzigzag returns the signed number that binary.AppendVarint wrote as v.
+func Unzigzag(v uint64) int64 { return int64(v>>1) ^ -int64(v&1) }
 
 // Uint32 takes four bytes, the lowest first.
 func (r *Reader) Uint32() uint32 {

@@ -103,8 +103,8 @@ func (c *FileCursor) step() bool {
 	if c.err != nil {
 		return false
 	}
-	last, d := c.span, &c.page
-	shard := last.Shard
+	shardBefore, endBefore, d := c.span.Shard, c.span.End, &c.page
+	shard := shardBefore
 	if c.group.left == 0 {
 		offset := c.group.offset + int64(c.group.size)
 		if len(d.Rest) == 0 {
@@ -121,18 +121,19 @@ func (c *FileCursor) step() bool {
 		c.group, c.loaded = group{offset: offset, size: d.Next(), sum: d.Uint32(), left: d.Next()}, false
 		c.group.spans = c.group.left
 	}
-	s := Span{Shard: shard + wire.ShardID(d.Next()), First: wire.Seq(d.Next())}
-	count := d.Next()
-	s.End, s.Trimmed = s.First+wire.Seq(count>>1), count&1 == 1
-	s.Bytes, s.LastIndex = d.Next(), c.r.info.After+d.Next()
-	if s.Trimmed && s.Bytes == gapBytes {
-		s.Gap, s.Bytes = true, 0
+	var row [5]uint64
+	d.Fill(row[:])
+	s, count := &c.span, row[2]
+	s.Shard, s.First, s.End, s.Trimmed = shard+wire.ShardID(row[0]), wire.Seq(row[1]), wire.Seq(row[1]+count>>1), count&1 == 1
+	s.Bytes, s.LastIndex = row[3], c.r.info.After+row[4]
+	if s.Gap = s.Trimmed && s.Bytes == gapBytes; s.Gap {
+		s.Bytes = 0
 	}
-	c.span, c.at = s, c.group.events
+	c.at = c.group.events
 	if !s.Trimmed {
 		c.group.events += count >> 1
 	}
-	if d.Bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || checkOrder(last, s, c.r.info.chained()) != nil {
+	if d.Bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || !s.follows(shardBefore, endBefore, c.r.info.chained()) {
 		c.err = c.r.fail(c.r.footer.IndexOffset+c.r.spans.at(c.nextPage-1).offset, damaged("a page's spans are malformed or out of order"))
 		return false
 	}
@@ -191,14 +192,25 @@ func (c *FileCursor) unpack() (err error) {
 	payloads := varint.Reader{Rest: c.data}
 	heads := varint.Reader{Rest: payloads.Bytes(payloads.Next())}
 	c.events = c.events[:0]
+	var row [7]uint64
+	coded := row[:5]
+	if isFingerprinted(codec) {
+		coded = row[:]
+	}
 	for h := (head{}); len(heads.Rest) > 0; {
-		h = head{h.size + heads.Signed(), h.token + heads.Signed(), h.index + heads.Signed(), h.label + heads.Signed(), h.skew + heads.Signed(), h.batch}
-		if isFingerprinted(codec) {
-			h.batch = wire.Fingerprint{Save: h.batch.Save + uint64(heads.Signed()), Sum: h.batch.Sum ^ uint32(heads.Next())}
-		}
-		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),
-			ServiceMilli: h.label + h.skew, Batch: h.batch})
-		if e := &c.events[len(c.events)-1]; apart {
+		heads.Fill(coded)
+		h.size += varint.Unzigzag(row[0])
+		h.token += varint.Unzigzag(row[1])
+		h.index += varint.Unzigzag(row[2])
+		h.label += varint.Unzigzag(row[3])
+		h.skew += varint.Unzigzag(row[4])
+		h.batch.Save += uint64(varint.Unzigzag(row[5]))
+		h.batch.Sum ^= uint32(row[6])
+		// Setting the fields in place spares a copy, which would wait for the stores before it.
+		c.events = append(c.events, Event{})
+		e := &c.events[len(c.events)-1]
+		e.Token, e.UnixMilli, e.Index, e.ServiceMilli = wire.Token(h.token), h.label, uint64(h.index), h.label+h.skew
+		if e.Batch.Save, e.Batch.Sum = h.batch.Save, h.batch.Sum; apart {
 			c.subjects.takeData(e, &payloads, uint64(h.size))
 		} else {
 			e.TakeData(&payloads, uint64(h.size))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 // Merge returns a cursor over the spans of cursors that cover consecutive stretches of the log,
@@ -64,7 +65,9 @@ func (m *merged) Next() bool {
 				continue
 			}
 		}
-		m.err = cmp.Or(m.err, checkOrder(last, m.span, m.gaps))
+		if m.err == nil && !m.span.follows(last.Shard, last.End, m.gaps) {
+			m.err = m.span.cannotFollow(last.Shard, last.End)
+		}
 		return m.err == nil
 	}
 	return false
@@ -118,9 +121,18 @@ func (m *merged) advance(part int) (shard uint64, _ bool) {
 	return 0, false
 }
 
-func (m *merged) Span() Span               { return m.span }
-func (m *merged) Events() ([]Event, error) { return m.parts[m.order.part()].Events() }
-func (m *merged) Err() error               { return m.err }
+func (m *merged) Span() Span { return m.span }
+func (m *merged) Err() error { return m.err }
+
+// Events also asks for the memory of the part's next event. The parts' blocks do not fit a core's cache, and that one is needed soon.
+func (m *merged) Events() ([]Event, error) {
+	events, err := m.parts[m.order.part()].Events()
+	if next := events[len(events):cap(events)]; len(next) > 1 {
+		prefetch.Bytes(next[0].Data[:min(len(next[0].Data), 512)]).Fetch()
+		prefetch.Of(&next[1]).Fetch()
+	}
+	return events, err
+}
 
 func (m *merged) Close() {
 	for _, c := range m.parts {

@@ -239,8 +239,8 @@ func FuzzRun(f *testing.F) {
 			t.Fatalf("the error %v does not name the run", err)
 		}
 		for i := 1; i < len(list); i++ {
-			if err := checkOrder(list[i-1].Span, list[i].Span, false); err != nil {
-				t.Fatal(err)
+			if last := list[i-1]; !list[i].follows(last.Shard, last.End, false) {
+				t.Fatal(list[i].cannotFollow(last.Shard, last.End))
 			}
 		}
 		if r, err := Open(infoOf(file), bytes.NewReader(file)); err == nil {

@@ -192,8 +192,8 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 	parts, _ := c.(*merged)
 	for w.err == nil && c.Next() {
 		s := c.Span()
-		if err := checkOrder(last, s, w.footer.chained()); err != nil {
-			return err
+		if !s.follows(last.Shard, last.End, w.footer.chained()) {
+			return s.cannotFollow(last.Shard, last.End)
 		}
 		if whole != nil && w.copyBlock(whole.file(), &kept, false) || parts != nil && w.copyLoneBlock(parts, &kept) {
 			last = c.Span()
@@ -250,13 +250,13 @@ func (w *writer) addStream(id wire.ShardID) {
 	}
 }
 
-// checkOrder says why s cannot follow last, which is zero at the start.
-func checkOrder(last, s Span, gaps bool) error {
-	if s.First == 0 || s.End <= s.First || last.End != 0 && (s.Shard < last.Shard || s.Shard == last.Shard && (s.First < last.End || s.First > last.End && !gaps)) {
-		return fmt.Errorf("events %d to %d of stream %d cannot follow event %d of stream %d",
-			s.First, s.End-1, s.Shard, last.End-1, last.Shard)
-	}
-	return nil
+// follows reports whether the span can come after one of a stream that ends at a number, which is zero at the start.
+func (s *Span) follows(shard wire.ShardID, end wire.Seq, gaps bool) bool {
+	return s.First != 0 && s.First < s.End && (end == 0 || s.Shard > shard || s.Shard == shard && (s.First == end || s.First > end && gaps))
+}
+
+func (s *Span) cannotFollow(shard wire.ShardID, end wire.Seq) error {
+	return fmt.Errorf("events %d to %d of stream %d cannot follow event %d of stream %d", s.First, s.End-1, s.Shard, end-1, shard)
 }
 
 // extend returns the open group's last span if it is of this stream and kind and ends at first, or else a new one.

@@ -16,6 +16,9 @@ type Span struct {
 // Of returns the memory that p points to, or nothing for nil.
 func Of[T any](p *T) Span { return Span{unsafe.Pointer(p), unsafe.Sizeof(*p)} }
 
+// Bytes returns the memory of b.
+func Bytes(b []byte) Span { return Span{unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))} }
+
 // Behind is Of for a pointer in an interface. It returns nothing for any other value.
 func Behind(pointer any) Span {
 	v := reflect.ValueOf(pointer)
