@@ -16,6 +16,9 @@ import (
 // A run takes the place of others only once it has been read back and compared with them.
 // See journal/bugs/bit-flip-in-a-merge-reaches-every-copy.md.
 
+// maxMergeHelpers leave the thread that reads the parts as the slowest.
+const maxMergeHelpers = 2
+
 // rewriting says what a new run is made from.
 type rewriting struct {
 	parts catalog.Runs
@@ -38,10 +41,6 @@ func (s *set) rewriteAs(ctx context.Context, w rewriting) (written run.Info, _ e
 		}
 		var draft *catalog.Draft
 		if err := s.withContents(ctx, w, func(c run.Contents) (err error) {
-			// Compressing takes three fifths of the time, and one thread alone can fall behind a busy set. See journal/keeping-up-with-the-archive.md.
-			if w.parts.Bytes() > s.cfg.SmallGroup && s.cfg.Cores >= coresPerHelper {
-				c.Helpers = 1
-			}
 			draft, err = s.write(ctx, c, func() {
 				// A bounded pause, since sealing may be waiting for the very space that this write will free.
 				if s.sealsLate() {
@@ -79,6 +78,10 @@ func (s *set) withContents(ctx context.Context, w rewriting, use func(run.Conten
 	}
 	contents := run.Merged(readers, cursors, w.level)
 	contents.First = w.first
+	// One thread alone can fall behind a busy set. See journal/keeping-up-with-the-archive.md.
+	if w.parts.Bytes() > s.cfg.SmallGroup {
+		contents.Helpers = min(s.cfg.Cores/coresPerHelper, maxMergeHelpers)
+	}
 	if w.level == topLevel && len(contents.Cuts) == len(w.parts)-1 && len(w.parts) == s.cfg.FanIn*s.cfg.FanIn {
 		raiseCuts(contents.Cuts, s.cfg.FanIn)
 	}
