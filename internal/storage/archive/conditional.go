@@ -64,7 +64,7 @@ func (a *Archive) PutIf(ctx context.Context, name, tag string, data *io.SectionR
 	if !isS3 {
 		return errors.ErrUnsupported
 	}
-	sum, err := contentMD5(data)
+	sum, err := s.contentMD5(ctx, data)
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,6 @@ package archive
 
 import (
 	"context"
-	"crypto/md5" //nolint:gosec // S3 asks for this checksum
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -45,7 +43,7 @@ func openS3(address s3Address, cluster string) *s3 {
 func (s *s3) key(name string) *string { return new(s.prefix + name) }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
-	sum, err := contentMD5(data)
+	sum, err := s.contentMD5(ctx, data)
 	if err != nil {
 		return err
 	}
@@ -57,13 +55,6 @@ func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error
 
 func fromStart(data *io.SectionReader) *io.SectionReader {
 	return io.NewSectionReader(data, 0, data.Size())
-}
-
-// contentMD5 lets the store check an upload. A bucket with Object Lock takes none without it.
-func contentMD5(data *io.SectionReader) (*string, error) {
-	sum := md5.New() //nolint:gosec // it guards against damage only
-	_, err := io.Copy(sum, fromStart(data))
-	return new(base64.StdEncoding.EncodeToString(sum.Sum(nil))), err
 }
 
 // storing makes the request that gives an object its name. For PutNew it is conditional, where the store can do that.
@@ -103,7 +94,7 @@ func (s *s3) putPart(ctx context.Context, name, upload string, number int, data 
 }
 
 func (s *s3) putSummedPart(ctx context.Context, name, upload string, number int, data *io.SectionReader, crc32c *string) (string, error) {
-	sum, err := contentMD5(data)
+	sum, err := s.contentMD5(ctx, data)
 	if err != nil {
 		return "", err
 	}

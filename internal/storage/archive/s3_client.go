@@ -30,6 +30,8 @@ type s3Client struct {
 	keys s3Keys
 	// region is the URL's, or else the one that the store has named.
 	region atomic.Pointer[string]
+	// hashing has an element for each upload that is using a core for its checksum.
+	hashing chan struct{}
 }
 
 // hostedByName are the stores that want the bucket's name in the host's, and not in the path.
@@ -39,7 +41,7 @@ var hostedByName = []string{".amazonaws.com", ".amazonaws.com.cn", ".googleapis.
 const idleConnections = 512
 
 func newS3Client(address s3Address) *s3Client {
-	c, host := new(s3Client), address.endpoint.Hostname()
+	c, host := &s3Client{hashing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerHasher, 1))}, address.endpoint.Hostname()
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableCompression, transport.ForceAttemptHTTP2, transport.MaxIdleConnsPerHost = true, false, idleConnections
 	transport.MaxIdleConns = idleConnections
@@ -56,7 +58,7 @@ func newS3Client(address s3Address) *s3Client {
 		// Many stores know none of the newer checksums, nor a wait before the body.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1, DisableS3ExpressSessionAuth: new(true),
-		APIOptions: []func(*middleware.Stack) error{leaveEncodingUnsigned},
+		APIOptions: []func(*middleware.Stack) error{leaveEncodingUnsigned, hashPartsOnce},
 	}
 	if endpoint := address.endpoint.Scheme + "://" + address.endpoint.Host; endpoint != defaultEndpoint { // or else it is that of the region
 		options.BaseEndpoint = &endpoint
