@@ -80,13 +80,14 @@ func TestARunIsNotUploadedOverItsSoundObject(t *testing.T) {
 	t.Parallel()
 	bucket := &volume{mem: newMem(9)}
 	n := setWith(t, newHistory(1, 40), bucket)[0]
-	for range 2 { // the ledger has yet to show the commit
-		if change, err := n.call().Archive(t.Context(), true); err != nil || len(change.GetAdd()) != 1 {
+	due := n.countRuns(isDue)
+	for _, want := range []int{due, 0, due} { // the ledger has yet to show the commit, for which the node waits one round
+		if change, err := n.call().Archive(t.Context(), true); err != nil || len(change.GetAdd()) != want {
 			t.Fatalf("a round gave %v, %v", change, err)
 		}
 	}
-	if bucket.uploads != 1 {
-		t.Errorf("one run was uploaded %d times", bucket.uploads)
+	if due == 0 || bucket.uploads != due {
+		t.Errorf("%d runs took %d uploads", due, bucket.uploads)
 	}
 }
 

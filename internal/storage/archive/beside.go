@@ -48,7 +48,7 @@ func (a *Archive) tieUpload(ctx context.Context, b multipart, name, upload, obje
 		return err
 	})
 	if err == nil {
-		err = a.finishParts(ctx, b, twin, twinUpload, io.NewSectionReader(strings.NewReader("\n"), 0, 1))
+		err = a.finishParts(context.WithValue(ctx, inTurn{}, nil), b, twin, twinUpload, io.NewSectionReader(strings.NewReader("\n"), 0, 1))
 	}
 	if err != nil {
 		_ = a.call(ctx, "giving up "+twin, quickTries, callTimeout, func(ctx context.Context) error { return b.abortParts(ctx, twin, twinUpload) }) // it has no events
