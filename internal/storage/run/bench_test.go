@@ -175,7 +175,7 @@ func (l load) bench(b *testing.B) {
 	whole := merge(b, create("merged"), 3)
 	events := int(whole.info.Events)
 	b.Logf("%.1f bytes for an event in the windows, and %.1f in %s", float64(partBytes)/float64(events), float64(whole.info.Bytes)/float64(events), whole.info.Name())
-	for _, helpers := range []int{0, 2} {
+	for _, helpers := range []int{0, 1, 2} {
 		timeStep(b, fmt.Sprint("merge-helpers=", helpers), events, func(b *testing.B) error { merge(b, whole.file, helpers); return nil })
 		timeStep(b, fmt.Sprint("check-helpers=", helpers), events, func(b *testing.B) error {
 			c := contentsOf(parts)

@@ -104,7 +104,7 @@ func TestACheckNoticesASpanThatMisdescribesItsEvents(t *testing.T) {
 		err := w.addSpans(c.Spans, nil)
 		w.spans[0].Bytes++
 		w.endGroup()
-		w.endBatch(0)
+		w.passOn(0)
 		if _, failed := w.finish(c); err != nil || failed != nil {
 			t.Fatal(err, failed)
 		}

@@ -172,11 +172,11 @@ func (p *Patch) replaceBlock(w *writer, c *FileCursor, kept *firsts) ([]byte, er
 	}
 	if own.endGroup(); c.err != nil || own.err != nil {
 		return nil, cmp.Or(c.err, own.err)
-	} else if own.filling.count > 1 || len(own.pages) > 0 {
+	} else if len(own.pages) > 0 {
 		return nil, noPatch("a block's spans no longer fit one group")
 	}
-	g := &own.filling.groups[0]
-	if g.compress(); len(g.packed) > int(c.group.size) {
+	g := own.filled
+	if g.compress(w.pacer); len(g.packed) > int(c.group.size) {
 		tighter := newZstdEncoder(zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithAllLitEntropyCompression(true))
 		g.packed = appendFrames([]byte{codecOf(false, isFingerprinted(g.codec))}, g.raw, tighter)
 	}

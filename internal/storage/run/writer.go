@@ -53,7 +53,7 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 		return Info{}, err
 	}
 	w.endGroup()
-	w.endBatch(0)
+	w.passOn(0)
 	return w.finish(c)
 }
 
@@ -61,8 +61,9 @@ func newWriter(ctx context.Context, dst io.Writer, c Contents) *writer {
 	w := writers.Get().(*writer)
 	w.out.Reset(dst)
 	w.ctx, w.footer, w.makeScratch, w.pacer = ctx, footer{Header: c.Header}, c.Scratch, priority.PacerOf(ctx)
-	w.helpers, w.footer.version3, w.keyer.emit = c.Helpers, c.Version3 && c.chained(), w.addKey
+	w.footer.version3, w.keyer.emit = c.Version3 && c.chained(), w.addKey
 	w.sums = w.footer.version3
+	w.startHelpers(c.Helpers)
 	return w
 }
 
@@ -106,7 +107,6 @@ type writer struct {
 	out     *bufio.Writer
 	err     error // the first failure; nothing is written after it
 	offset  int64
-	helpers int
 	footer  footer
 	streams []wire.ShardID
 
@@ -128,8 +128,9 @@ type writer struct {
 	fingerprinted   bool
 
 	// Groups that have ended wait in these to be written.
-	filling     *batch
-	compressing []*batch
+	filled    *endedGroup
+	unwritten []*endedGroup
+	toHelpers chan *endedGroup // or nil
 
 	// pages holds the pages not yet written, the last of which may be open.
 	pages     []byte
@@ -155,8 +156,11 @@ var writers = sync.Pool{New: func() any { return &writer{out: bufio.NewWriterSiz
 
 func (w *writer) recycle() {
 	const keepPages = 4 << 20
-	for _, b := range w.compressing {
-		b.done.Wait()
+	if w.toHelpers != nil {
+		close(w.toHelpers)
+	}
+	for _, g := range w.unwritten {
+		g.helping.Wait()
 	}
 	if cap(w.pages) > keepPages {
 		w.pages = nil
