@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -174,6 +175,9 @@ func (p *pager) advance(l *layout) (err error) {
 		default:
 			err = errMissing(p.at.After + 1)
 		}
+	}
+	if failed, ok := errors.AsType[*run.Error](err); ok && errors.Is(err, run.ErrDamaged) {
+		p.node.parts.forget(p.archiver.ObjectName(failed.Run))
 	}
 	return err
 }

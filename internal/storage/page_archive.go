@@ -45,7 +45,20 @@ func (p *pager) openSource(l *layout, ss *sources, i int) (run.Contents, error) 
 			return p.openSmall(a, shard, seq)
 		}
 	}
+	if r := ss.list[i].run; r.Archived && p.Subject == "" && !p.labels {
+		return p.openLarge(r, shard, seq)
+	}
 	return p.open(p.ctx, ss, i, shard, seq)
+}
+
+// openLarge fetches the blocks of the feed's streams ahead of it, also for the pages that follow.
+func (p *pager) openLarge(r catalog.Run, shard wire.ShardID, seq wire.Seq) (run.Contents, error) {
+	h, err := p.hold(p.ctx, r)
+	if err != nil {
+		return run.Contents{}, err
+	}
+	object := &scanning{pager: p, name: p.archiver.ObjectName(r.Info), run: r.Info, index: h.Reader}
+	return run.Contents{Header: h.Header(), Spans: runCursor{FileCursor: p.indexOf(p.ctx, h, object).Seek(object, shard, seq), handle: h}}, nil
 }
 
 // openSmall waits for the archive only once the feed needs a byte that the node lacks.

@@ -17,10 +17,13 @@ const stretchesAtOnce = 4
 // Bulk returns a reader for a job that goes through an object, or through a few stretches of it by turns. It shares no
 // cache, so all that it gives was read after this call. open returns a reader that fetches only the bytes asked for.
 func Bulk(ctx context.Context, size int64, open func(context.Context) io.ReaderAt) io.ReaderAt {
-	return &bulk{src: open(context.WithValue(ctx, patient{}, true)), size: size, chunks: map[int64]*fetch{}}
+	return &bulk{src: open(Patiently(ctx)), size: size, chunks: map[int64]*fetch{}}
 }
 
 type patient struct{}
+
+// Patiently returns a context for reads that are a small part of a long job, and so are tried more often.
+func Patiently(ctx context.Context) context.Context { return context.WithValue(ctx, patient{}, true) }
 
 // triesToRead returns how often to ask for some bytes that are not cached.
 func triesToRead(ctx context.Context) int {

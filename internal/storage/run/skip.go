@@ -2,6 +2,8 @@ package run
 
 import (
 	"io"
+	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -25,6 +27,27 @@ func (c *FileCursor) jump(page int) {
 // pageOfBlock returns the page that lists the block at an offset.
 func (r *Reader) pageOfBlock(offset int64) int {
 	return max(sort.Search(r.spans.len(), func(i int) bool { return r.spans.at(i).block > offset })-1, 0)
+}
+
+// Listed is what the top says of a span page: its streams lie from First through Last, and its blocks from Offset up to End.
+type Listed struct {
+	First, Last wire.ShardID
+	Offset, End int64
+}
+
+// PagesFrom yields the span pages from the one that lists the block at an offset on. It reads nothing.
+func (r *Reader) PagesFrom(offset int64) iter.Seq[Listed] {
+	return func(yield func(Listed) bool) {
+		for i := r.pageOfBlock(offset); i < r.spans.len(); i++ {
+			page, next := r.spans.at(i), pageRef{first: key{shard: math.MaxUint32}, block: r.IndexOffset()}
+			if i+1 < r.spans.len() {
+				next = r.spans.at(i + 1)
+			}
+			if !yield(Listed{page.first.shard, next.first.shard, page.block, next.block}) {
+				return
+			}
+		}
+	}
 }
 
 // fewStreams are looked up in the filter first. With more, that may cost more than the pages that it spares.
