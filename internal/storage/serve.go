@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -86,7 +87,11 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if err := call.Await(ctx, call.at); err != nil {
 		return nil, err
 	}
-	err := n.readers.Do(ctx, from, func(ctx context.Context) error { return call.short(ctx, t) })
+	class := turns.Queries
+	if s, err := n.set(wire.SetID(args.GetSet())); err == nil && t == typePage {
+		class = turns.OfFeed(time.Duration(s.serviceTime()-args.GetPlace().GetMilli()) * time.Millisecond)
+	}
+	err := n.readers.DoAs(ctx, class, from, func(ctx context.Context) error { return call.short(ctx, t) })
 	return call.result, err
 }
 

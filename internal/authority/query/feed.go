@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -75,7 +76,7 @@ func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, er
 			return nil, err
 		}
 		admitted := a.admittedTo(f.sources)
-		f.pageBytes = admitted.feedPageBytes()
+		f.pageBytes, admitted.class = admitted.feedPageBytes(), turns.OfFeed(f.lag())
 		var rest *pb.FeedResponse
 		sent, err := admitted.sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
 			if rest, err = f.fill(ctx, p); err != nil {

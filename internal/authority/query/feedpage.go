@@ -129,7 +129,7 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	f.markPosition()
 	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
-		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
+		rest.LagMs = uint64(f.lag().Milliseconds())
 		rest.Reached, rest.End = f.at.oldestIndex(), f.index
 	}
 	return rest, nil
@@ -278,8 +278,12 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	return err
 }
 
+func (f *feedPage) lag() time.Duration {
+	return time.Duration(max(f.nowMs-f.at.oldestMilli(), 0)) * time.Millisecond
+}
+
 // behind reports whether the feed is too far back to share its bundles with those that keep up.
-func (f *feedPage) behind() bool { return f.nowMs-f.at.oldestMilli() > time.Second.Milliseconds() }
+func (f *feedPage) behind() bool { return f.lag() > time.Second }
 
 func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 

@@ -36,7 +36,7 @@ func TurnsAtOnce(cores int) int { return max(cores/2, 1) }
 // RenewTurns lets other readers go on without those that have their turns now.
 func (r *Readers) RenewTurns() { r.reading.Renew() }
 
-// flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
+// flow is what gets an even share of its class's time for reading. A caller's feeds, reads and other queries
 // each have their own, so that it cannot starve itself either. A consumer group has one for all its shares, or
 // one that catches up would leave other readers almost nothing.
 type flow struct {
@@ -54,9 +54,9 @@ func (a Call) InTurn(kind protowire.Number, work func(context.Context) error) er
 		f = flow{group: a.ofGroup}
 	}
 	if a.admitting == nil {
-		return a.reading.Do(a.ctx, f, work)
+		return a.reading.DoAs(a.ctx, a.class, f, work)
 	}
-	return a.admitting.Do(a.ctx, f, func(ctx context.Context) error { return a.reading.Do(ctx, f, work) })
+	return a.admitting.DoAs(a.ctx, a.class, f, func(ctx context.Context) error { return a.reading.DoAs(ctx, a.class, f, work) })
 }
 
 // InDoorsTurn runs work that the server's own door does on a page for one of its readers. Encrypting and writing what that

@@ -102,6 +102,7 @@ type Call struct {
 	door        *wire.Outbox
 	push        *Push
 	ofGroup     string // set once the key has been found good for it
+	class       turns.Class
 	pageBytes   int
 	packed      bool // a page of the feed is to be compressed
 	subjects    bool // and keeps its subjects

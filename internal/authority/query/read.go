@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 func (a Call) lookUp(req *pb.ReadRequest, mark *pb.LogMark) (s stream, err error) {
@@ -127,6 +128,9 @@ func (a Call) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
 	return s.exists && a.AwaitEvent(ctx, s.id, seq)
 }
 
+// A read with more than longRead events to go is one of history. The hottest streams get fewer in a second.
+const longRead = 1 << 16
+
 // sendEvents returns where the next page begins.
 func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest) (next wire.Seq, _ error) {
 	if from < s.first {
@@ -143,6 +147,9 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest
 	}
 	if limit := req.GetLimit(); limit > 0 {
 		end = min(end, from+wire.Seq(limit))
+	}
+	if end-from > longRead {
+		a.class = turns.History
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.admittedTo(s.eventSources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {

@@ -21,8 +21,8 @@ const MaxAside = 64
 // ErrTooManyAside is the refusal past MaxAside.
 var ErrTooManyAside = fmt.Errorf("%d reads are already waiting for it", MaxAside)
 
-// Scheduler gives out turns by start-time fair queueing: the next goes to the waiting flow that has
-// used the least time. A flow earns nothing while it is idle. Its own turns go in order.
+// Scheduler gives out turns by start-time fair queueing: the next goes to the waiting Class that has used the least time, and in
+// that to the flow that has. Neither earns anything while it is idle. A flow's own turns go in order.
 type Scheduler[K comparable] struct {
 	clock clock.Clock
 	slots int
@@ -32,16 +32,22 @@ type Scheduler[K comparable] struct {
 	renewals int // counts the calls of Renew
 	aside    int
 	onDisk   atomic.Int32
-	now      time.Duration // the use of the flow that was served last
-	flows    map[K]*flow
-	waiting  flowHeap
+	now      time.Duration // the use of the class that was served last
+	classes  [len(costs)]class
+	flows    map[classKey[K]]*flow
 	owed     time.Duration // what has been charged, and not yet rested for
 	// rests has the timer of each slot that rests. askedAt is when a turn was last asked for during one.
 	rests   map[*clock.Timer]struct{}
 	askedAt clock.Instant
 }
 
+type classKey[K comparable] struct {
+	class Class
+	key   K
+}
+
 type flow struct {
+	class   *class
 	used    time.Duration
 	turns   int       // waiting, running or aside
 	waiters list.List // of waiter
@@ -53,16 +59,26 @@ type waiter chan int
 
 // New returns a Scheduler that runs so many turns at a time.
 func New[K comparable](c clock.Clock, slots int) *Scheduler[K] {
-	return &Scheduler[K]{clock: c, slots: slots, free: slots, flows: map[K]*flow{}, rests: map[*clock.Timer]struct{}{}}
+	s := &Scheduler[K]{clock: c, slots: slots, free: slots, flows: map[classKey[K]]*flow{}, rests: map[*clock.Timer]struct{}{}}
+	for i, cost := range costs {
+		s.classes[i].cost = cost
+	}
+	return s
 }
 
 // Do runs work in a turn of the flow, unless ctx ends first. The work should be short, and must
 // use Aside, with the context that it is given, to wait for another machine.
 func (s *Scheduler[K]) Do(ctx context.Context, key K, work func(context.Context) error) error {
+	return s.DoAs(ctx, Queries, key, work)
+}
+
+// DoAs is Do for work of any class.
+func (s *Scheduler[K]) DoAs(ctx context.Context, c Class, name K, work func(context.Context) error) error {
+	key := classKey[K]{c, name}
 	s.mu.Lock()
 	f := s.flows[key]
 	if f == nil {
-		f = &flow{}
+		f = &flow{class: &s.classes[c]}
 		s.flows[key] = f
 	}
 	f.turns++
@@ -169,8 +185,12 @@ func (t *turn[K]) keepsOthersWaiting() bool {
 	took := t.clock.Now().Sub(t.began)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	own := t.flow.class
+	if next := t.nextClass(own); next != nil && next.used < own.used+took*own.cost {
+		return t.running
+	}
 	const leastTwo = 3 // of a heap are among so many
-	return t.running && slices.ContainsFunc(t.waiting[:min(len(t.waiting), leastTwo)], func(f *flow) bool { return f != t.flow && f.used < t.flow.used+took })
+	return t.running && slices.ContainsFunc(own.waiting[:min(len(own.waiting), leastTwo)], func(f *flow) bool { return f != t.flow && f.used < t.flow.used+took })
 }
 
 // Held reports whether ctx has a turn.
@@ -239,9 +259,9 @@ func (t *turn[K]) resume(ctx context.Context) error {
 	if t.hasRun { // it may hold a page
 		f.waiters.MoveToFront(place)
 	}
-	if f.waiters.Len() == 1 {
-		f.used = max(f.used, t.now)
-		heap.Push(&t.waiting, f)
+	if c := f.class; f.waiters.Len() == 1 {
+		c.used, f.used = max(c.used, t.now), max(f.used, c.now)
+		heap.Push(&c.waiting, f)
 	}
 	t.checkRests()
 	t.grant()
@@ -273,8 +293,9 @@ func (t *turn[K]) pause() {
 	took := min(max(now.Sub(t.began), time.Microsecond), time.Second)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.flow.used += took; t.flow.waiters.Len() > 0 {
-		heap.Fix(&t.waiting, t.flow.at)
+	c := t.flow.class
+	if c.used, t.flow.used = c.used+took*c.cost, t.flow.used+took; t.flow.waiters.Len() > 0 {
+		heap.Fix(&c.waiting, t.flow.at)
 	}
 	if t.owed < shortestRest || t.renewal != t.renewals || now == t.began { // a clock that stands still would never end the rest
 		t.giveBack(t.renewal)
@@ -312,17 +333,31 @@ func (s *Scheduler[K]) checkRests() {
 }
 
 func (s *Scheduler[K]) grant() {
-	for ; s.free > 0 && len(s.waiting) > 0; s.free-- {
-		f := s.waiting[0]
-		s.now = max(s.now, f.used)
+	for ; s.free > 0; s.free-- {
+		c := s.nextClass(nil)
+		if c == nil {
+			return
+		}
+		f := c.waiting[0]
+		s.now, c.now = max(s.now, c.used), max(c.now, f.used)
 		s.remove(f, f.waiters.Front()) <- s.renewals
 	}
+}
+
+// nextClass returns the waiting one that has used the least time, or nil.
+func (s *Scheduler[K]) nextClass(except *class) (next *class) {
+	for i := range s.classes {
+		if c := &s.classes[i]; c != except && len(c.waiting) > 0 && (next == nil || c.used < next.used) {
+			next = c
+		}
+	}
+	return next
 }
 
 func (s *Scheduler[K]) remove(f *flow, place *list.Element) waiter {
 	granted := f.waiters.Remove(place).(waiter)
 	if f.waiters.Len() == 0 {
-		heap.Remove(&s.waiting, f.at)
+		heap.Remove(&f.class.waiting, f.at)
 	}
 	return granted
 }

@@ -16,7 +16,8 @@ import (
 func awaitTurns(s *Scheduler[string], flow string, n int) {
 	for ; ; time.Sleep(time.Millisecond) {
 		s.mu.Lock()
-		reached := s.flows[flow] != nil && s.flows[flow].waiters.Len() == n
+		f := s.flows[classKey[string]{Queries, flow}]
+		reached := f != nil && f.waiters.Len() == n
 		s.mu.Unlock()
 		if reached {
 			return
