@@ -26,7 +26,7 @@ func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery
 	return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error {
 		fetcher, ok := h.(storage.Fetcher)
 		if !ok {
-			return f.takeFrom(func() (*pb.FeedPlace, error) { return h.Page(ctx, src.At, query, f) })
+			return f.takeFrom(ctx, func() (*pb.FeedPlace, error) { return h.Page(ctx, src.At, query, f) })
 		}
 		fetched, err := fetcher.Fetch(ctx, src.At, query)
 		if err != nil {
@@ -45,11 +45,11 @@ func (f *feedPage) takeFetched(ctx context.Context, src Source, query storage.Pa
 	if src.Prefer = fetched.RunHolder(); f.hasRoomFor(2 * fetched.Events) {
 		f.askAhead(src, query, fetched.Place, aheadOfAFeed)
 	}
-	return f.takeFrom(func() (*pb.FeedPlace, error) { return fetched.Place, f.replay(ctx, fetched) })
+	return f.takeFrom(ctx, func() (*pb.FeedPlace, error) { return fetched.Place, f.replay(ctx, fetched) })
 }
 
 // takeFrom keeps the events that yield gives the page, and moves to the place that it returns. After a failure it keeps none.
-func (f *feedPage) takeFrom(yield func() (*pb.FeedPlace, error)) error {
+func (f *feedPage) takeFrom(ctx context.Context, yield func() (*pb.FeedPlace, error)) error {
 	before := f.contents()
 	next, err := yield()
 	switch f.endStream(); {
@@ -61,7 +61,7 @@ func (f *feedPage) takeFrom(yield func() (*pb.FeedPlace, error)) error {
 	default:
 		f.at.At = placeOf(next)
 	}
-	f.page.packPayloads(f.reading)
+	f.page.packPayloads(ctx, f.reading)
 	return nil
 }
 

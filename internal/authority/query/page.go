@@ -141,11 +141,11 @@ func (p *page) addPayloads(block []byte, ref *pb.PayloadRef) {
 }
 
 // packPayloads compresses them in parts, side by side. That is over a third of a page's work, and a feed's pages come one after another.
-func (p *page) packPayloads(reading *turns.Scheduler[flow]) {
+func (p *page) packPayloads(ctx context.Context, reading *turns.Scheduler[flow]) {
 	const partBytes = 384 << 10
 	payloads, parts := p.payloads, (len(p.payloads)+partBytes-1)/partBytes
 	p.parts = append(p.parts, make([][]byte, max(parts-len(p.parts), 0))...)
-	reading.Spread(parts, func(i int) {
+	reading.Spread(ctx, parts, func(i int) {
 		p.parts[i] = wire.Pack(p.parts[i][:0], payloads[i*partBytes:min((i+1)*partBytes, len(payloads))])
 	})
 	for _, block := range p.parts[:parts] {

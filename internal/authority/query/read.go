@@ -165,7 +165,7 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest
 		p.body, p.more = s.endPage(p.body, next, index), isPushed(req) && (next < s.end || req.GetWaitMs() > 0)
 		if a.packed && len(p.body) >= PageBytes/2 { // a reader that keeps up is not worth the work
 			p.payloads, p.body, p.payloadBytes = p.body, p.payloads, len(p.body)
-			p.packPayloads(a.reading)
+			p.packPayloads(ctx, a.reading)
 		}
 		return true, err
 	})

@@ -126,29 +126,42 @@ func (s *Scheduler[K]) Charge(d time.Duration) {
 	s.owed = min(s.owed+max(d, 0), longestRest)
 }
 
-// Spread does n pieces of a turn's work, side by side as far as slots are free. It takes none that anybody waits for.
-func (s *Scheduler[K]) Spread(n int, piece func(i int)) {
+// Spread does n pieces of a turn's work, side by side as far as slots are free. It takes none that anybody waits for,
+// and between two pieces it gives way as Yield does.
+func (s *Scheduler[K]) Spread(ctx context.Context, n int, piece func(i int)) {
 	s.mu.Lock()
 	helpers, renewal := max(min(s.free, n-1), 0), s.renewals
 	s.free -= helpers
 	s.mu.Unlock()
 	var taken atomic.Int32
-	work := func() {
-		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+	next := func() (more bool) {
+		i := int(taken.Add(1))
+		if i <= n {
 			piece(i - 1)
 		}
+		return int(taken.Load()) < n
 	}
 	var helping sync.WaitGroup
 	for range helpers {
 		helping.Go(func() {
-			work()
+			for next() && !s.anyWaits() {
+				continue
+			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.giveBack(renewal)
 		})
 	}
-	work()
+	for next() {
+		_ = Yield(ctx) // the pieces are all done even so
+	}
 	helping.Wait()
+}
+
+func (s *Scheduler[K]) anyWaits() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nextClass(nil) != nil
 }
 
 type turnInContext struct{}

@@ -116,8 +116,8 @@ func TestWorkIsSpreadOverFreeSlotsOnly(t *testing.T) {
 		const slots, pieces = 3, 10
 		s, finish := New[string](new(clock.Manual), slots), make(chan struct{})
 		var begun atomic.Int32
-		go s.Do(t.Context(), "a", func(context.Context) error { //nolint:errcheck // the work returns no error
-			s.Spread(pieces, func(int) {
+		go s.Do(t.Context(), "a", func(ctx context.Context) error { //nolint:errcheck // the work returns no error
+			s.Spread(ctx, pieces, func(int) {
 				begun.Add(1)
 				<-finish
 			})
