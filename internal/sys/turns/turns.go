@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 // MaxAside bounds the work that waits for something slow in the middle of a turn, since each may hold a page.
@@ -84,6 +85,9 @@ func (s *Scheduler[K]) DoAs(ctx context.Context, c Class, name K, work func(cont
 	f.turns++
 	s.mu.Unlock()
 	t := &turn[K]{Scheduler: s, flow: f, nested: ctx.Value(turnInContext{}) != nil}
+	if c == History {
+		t.pacer = priority.NewPacer(nil)
+	}
 	defer func() {
 		t.pause()
 		s.mu.Lock()
@@ -187,9 +191,23 @@ func ForDisk(ctx context.Context, wait func() error) error {
 }
 
 // Yield lets a flow that has used less time go first, if one waits. Long work calls it now and then, so that short work never waits long.
+// History also offers its core to the rest of the machine, as a merge does.
 func Yield(ctx context.Context) error {
-	if t, ok := ctx.Value(turnInContext{}).(interface{ keepsOthersWaiting() bool }); ok && t.keepsOthersWaiting() {
-		return ForDisk(ctx, func() error { return nil })
+	if t, ok := ctx.Value(turnInContext{}).(interface{ yield(context.Context) error }); ok {
+		return t.yield(ctx)
+	}
+	return nil
+}
+
+// yieldBytes are about what long work goes through between two calls of Yield.
+const yieldBytes = 256 << 10
+
+func (t *turn[K]) yield(ctx context.Context) error {
+	if t.pacer != nil {
+		t.pacer.Worked(yieldBytes)
+	}
+	if t.keepsOthersWaiting() {
+		return t.waitForDisk(ctx, func() error { return nil })
 	}
 	return nil
 }
@@ -221,6 +239,7 @@ func step(ctx context.Context, expected bool, wait func() error) error {
 type turn[K comparable] struct {
 	*Scheduler[K]
 	flow    *flow
+	pacer   *priority.Pacer // of History
 	nested  bool
 	running bool
 	hasRun  bool
