@@ -14,9 +14,10 @@ It takes old archived runs by name from its ledger, if the archive lists a secon
 | The same, and take the name alone where every peer that answers has only that | Chosen. A peer evicts an index only once the archive has it twice, which is what the listing would have shown |
 
 A task of its own does this, since the archiver's round may hang. It asks each peer about each run that the node lacks, and records 4,096 at a time. It was not timed at a year's size.
-A node that comes back with old bundles takes no name, since it would drop them for the run, and they may be its last copy. At first that held for every node with a bundle of a sealed window.
+A node that came back with old bundles took no name, since it would drop them for the run, and they may be its last copy. At first that held for every node with a bundle of a sealed window.
 A new node has those as soon as appends go on, so one run of the test hung. The test now appends throughout. Exempting a node that began empty until it had caught up
-[lost a last copy](bugs/node-that-began-empty-drops-the-last-copy-while-the-archive-is-away.md), so a node now decides for each run, by the windows that its bundles name.
+[lost a last copy](bugs/node-that-began-empty-drops-the-last-copy-while-the-archive-is-away.md), so a node decided for each run, by the windows that its bundles name.
+It now takes every name, and [keeps the bundles until it has read the object](bugs/lagging-server-drops-the-last-copy-with-its-log.md).
 
 The node still is not complete until it has opened the objects, so no node that answers is dropped on its word.
 
@@ -39,5 +40,4 @@ A read looks at its stream's first event after the archived runs, and then at 16
 
 - [A recovery](bugs/recovery-takes-no-appends-while-the-archive-is-down.md), since a rewritten object may be the only record of a trim that the log has lost. That is not local work, and going on without it could use numbers whose events are gone.
 - With a silent store, `set replace` ends only once the new node's first read of an object has timed out. The node counts toward the majority before that.
-- `RecordLost` takes no name while a node has a bundle of any sealed window. By reading, that holds up a replacement beside a lost object for as long as appends go on.
 - The searches for a repeated part of a snapshot and for a stream's end at a fork bisect the whole stream. They were only read, and not changed.

@@ -159,12 +159,7 @@ func TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown(t *testing.T
 	c.until("the indexes are evicted", func() bool { return !slices.ContainsFunc(others, c.hasIndex) })
 	store.off.Store(true)
 	allowed.Store(true)
-	for range 100 { // it looks once a second
-		time.Sleep(100 * time.Millisecond)
-		if names := c.files(behind, "*.index"); len(names) > 0 {
-			t.Fatalf("it has taken a name for its bundles, though it has not seen the object: %v", names)
-		}
-	}
+	time.Sleep(10 * time.Second) // it looks once a second, and may take the runs' names
 	if len(c.filesWith(filepath.Join(behind.Dir, c.setDir, "bundles", "*"), event)) == 0 {
 		t.Error("it has dropped its bundles")
 	}

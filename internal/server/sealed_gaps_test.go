@@ -225,7 +225,9 @@ func TestAReturningNodesPartOfALostObjectIsSaved(t *testing.T) {
 	c.addBackup(newBucket(t, t.TempDir())) // which closes the window
 	c.until("it has the first run", func() bool { return len(c.files(away, "*-80e-*")) > 0 })
 	c.stop(away)
-	c.check(bucket.Delete(c.ctx, c.archiveRuns(2, c.holders[:2])[0]))
+	lost := c.archiveRuns(2, c.holders[:2])[0]
+	c.dropBundles(c.holders[:2])
+	c.check(bucket.Delete(c.ctx, lost))
 	c.start(away)
 	c.wantGaps(10, c.acceptGaps())
 }

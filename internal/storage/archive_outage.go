@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
-	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -41,9 +40,6 @@ func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs) error {
 	s.mu.Unlock()
 	for batch := range slices.Chunk(lacking, recordedAtOnce) {
 		evicted := slices.DeleteFunc(slices.Clone(batch), func(r catalog.Run) bool { return !s.isOnlyNamedAt(ctx, peers, r) })
-		if len(evicted) > 0 && len(s.salvager.Set.LastCopies()) > 0 {
-			evicted = slices.DeleteFunc(evicted, s.mayHaveBundlesOf) // it would drop them for the name, and they may be the last copy
-		}
 		if len(evicted) > 0 {
 			if err := s.recordArchived(evicted); err != nil {
 				return err
@@ -52,30 +48,4 @@ func (s *set) recordEvicted(ctx context.Context, lacking catalog.Runs) error {
 	}
 	s.recorded.Store(lacking[len(lacking)-1].Through)
 	return nil
-}
-
-// firstHeard says how far back a node's bundles went when its ledger began. A recovery opens the set anew.
-type firstHeard struct {
-	// They could count only after the cut sealed, or in so many windows before it.
-	sealed, windows uint64
-}
-
-// noteFirstHeard goes by the bundles' names, since none counts in an earlier window than it names. It needs s.mu.
-func (s *set) noteFirstHeard(state *pb.SetState) {
-	s.firstHeard = firstHeard{sealed: state.GetSealed()}
-	if old := s.log.Names(bundlelog.Windows{End: state.GetSealedWindows()}); len(old) > 0 {
-		s.firstHeard.windows = state.GetSealedWindows() - old[0].Window
-	}
-}
-
-// mayHaveBundlesOf is false only for a run that ends before every window in which the node's bundles can count.
-func (s *set) mayHaveBundlesOf(r catalog.Run) bool {
-	s.mu.Lock()
-	first := s.firstHeard
-	s.mu.Unlock()
-	if r.Through > first.sealed {
-		return true
-	}
-	// A run does not say how many windows it has, but it has at least one.
-	return uint64(len(s.runs().Overlap(r.Through, first.sealed))) < first.windows
 }

@@ -53,8 +53,7 @@ func (a archivedSet) Record(ctx context.Context, committed catalog.Runs) error {
 // RecordLost gives the node what its peers have of a run, so that a change of members can end. If none has even an empty file, an operator is
 // accepting the loss. See journal/bugs/lost-object-with-no-index-holds-up-a-replacement.md.
 func (a archivedSet) RecordLost(ctx context.Context, r catalog.Run) error {
-	// It would drop the last copies of bundles for the run.
-	if s := a.s; !s.mayRecord(r) || len(s.salvager.Set.LastCopies()) > 0 || !s.isOnlyNamedAt(ctx, s.peers(), r) {
+	if s := a.s; !s.mayRecord(r) || !s.isOnlyNamedAt(ctx, s.peers(), r) {
 		return nil
 	}
 	return a.s.recordArchived(catalog.Runs{r})

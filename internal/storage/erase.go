@@ -153,14 +153,16 @@ func (s *set) awaitsErasure(r catalog.Run) bool {
 // erasing reports whether the latest erasure has yet to end on this disk. It needs s.mu.
 func (s *set) erasing() bool {
 	index := s.state.GetErasure().GetIndex()
-	inRaftLog := s.id == 0 && s.cfg.RaftLog != nil && index != s.node.logErased.Load() // a held window keeps that log from being cut
+	inRaftLog := s.inRaftLog() && index != s.node.logErased.Load() // a held window keeps that log from being cut
 	return index != 0 && (index != s.erasure.ended.Load() || inRaftLog)
 }
 
 // noteDropped takes the planner's word on the bundles that are no longer needed. It needs s.mu.
 func (s *set) noteDropped(below uint64, current bool) {
-	if s.erasure.forgotten = 0; current {
+	if s.erasure.forgotten = 0; current && s.lacksNoCopy() {
 		s.erasure.forgotten = s.windows[0].After
+	}
+	if current && (s.id != 0 || s.lacksNoCopy()) { // set 0 may have yet to rescue them
 		s.setFloor(below)
 	}
 }

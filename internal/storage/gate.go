@@ -74,6 +74,7 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 				s.trustParts(d)
 				return err
 			}
+			s.noteReadBack(d.Info)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -10,11 +11,13 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A node that has let go of a sealed window, or never heard of its cut, may have the last copy of its events in bundles. It keeps
-// those until it has the run. See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
+// those until it has the run, or has read the run's object. See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md and
+// journal/bugs/lagging-server-drops-the-last-copy-with-its-log.md.
 
 // maxLastCopies bounds a node's list. Beyond it the latest stretch grows.
 const maxLastCopies = 64
@@ -23,13 +26,15 @@ const maxLastCopies = 64
 type lastCopies struct {
 	after, through uint64
 	named          bundlelog.Windows
+	// rescued says that set 0 has them in its bundle log.
+	rescued bool
 }
 
 // forgetWindows lets go of so many of the oldest windows. It needs s.mu.
 func (s *set) forgetWindows(count int) {
 	first, next := s.windows[0], s.windows[count]
 	s.windows = slices.Clone(s.windows[count:])
-	if s.runs().Reach(first.After) >= next.After {
+	if s.id == 0 || s.replacedThrough(first.After, next.After, nil) >= next.After { // see takeKept
 		return
 	}
 	if n := len(s.lastCopies); n == 0 || n < maxLastCopies && s.lastCopies[n-1].through < first.After {
@@ -40,35 +45,44 @@ func (s *set) forgetWindows(count int) {
 	latest.through, latest.named.End = next.After, next.number
 }
 
-// keepLastCopies spares bundles until their runs are here, or until their room is needed for copies that are all on offer. It needs s.mu.
-func (s *set) keepLastCopies(short bool, peers []plan.Peer) {
-	sources := []catalog.Runs{s.runs()}
-	for i := 0; short && len(s.lastCopies) > 0 && i < len(peers); i++ {
-		offered, _ := s.chain.Judge(peers[i].Runs)
-		sources = append(sources, offered)
+// keepLastCopies spares bundles until runs here replace them, or until their room is needed for copies that are all on offer. Those
+// always do for set 0, since a majority of the servers' disks takes the log with it. It needs s.mu.
+func (s *set) keepLastCopies(peers []plan.Peer, short bool) {
+	var offers []catalog.Runs
+	for i := 0; len(s.lastCopies) > 0 && i < len(peers); i++ {
+		if s.id == 0 {
+			offers = append(offers, peers[i].Runs) // a ledger that is catching up cannot judge a run that ends past it
+		} else if short {
+			offered, _ := s.chain.Judge(peers[i].Runs)
+			offers = append(offers, offered)
+		}
 	}
-	// Set 0 has its bundles in the Raft log.
-	s.lastCopies = slices.DeleteFunc(s.lastCopies, func(c lastCopies) bool { return s.id == 0 || reachOfAll(sources, c.after) >= c.through })
+	for i := range s.lastCopies {
+		c := &s.lastCopies[i]
+		c.after = s.replacedThrough(c.after, c.through, nil)
+	}
+	s.lastCopies = slices.DeleteFunc(s.lastCopies, func(c lastCopies) bool { return s.replacedThrough(c.after, c.through, offers) >= c.through })
 	var named []bundlelog.Windows
 	for _, c := range s.lastCopies {
 		named = append(named, c.named)
 	}
 	s.log.Spare(named)
+	maps.DeleteFunc(s.readBack, func(info run.Info, _ bool) bool {
+		return info.Through <= s.windows[0].After && !s.hasLastCopiesIn(info.Extent)
+	})
 }
 
-// reachOfAll returns how far several nodes' runs go on from an index with no hole, if they are taken together.
-func reachOfAll(sources []catalog.Runs, after uint64) uint64 {
-	for {
-		reach := after
-		for _, runs := range sources {
-			reach = runs.Reach(reach)
-		}
-		if reach == after {
-			return reach
-		}
-		after = reach
-	}
+// hasLastCopiesIn needs s.mu.
+func (s *set) hasLastCopiesIn(e run.Extent) bool {
+	return slices.ContainsFunc(s.lastCopies, func(c lastCopies) bool { return c.after < e.Through && e.After < c.through })
 }
+
+// lacksNoCopy reports whether runs have replaced all bundles before the windows. It needs s.mu.
+func (s *set) lacksNoCopy() bool {
+	return len(s.lastCopies) == 0 && (!s.inRaftLog() || s.keptThrough >= s.windows[0].After)
+}
+
+func (s *set) inRaftLog() bool { return s.id == 0 && s.cfg.RaftLog != nil }
 
 // A node notes a sealed window's verdicts if it has waited so long for the run.
 const noteAfter = 2 * time.Second
@@ -96,7 +110,7 @@ func (s *set) noteVerdicts(forget int, now clock.Instant) {
 		if cut <= n.queued {
 			continue
 		}
-		lacksRun := s.runs().Reach(w.After) < cut
+		lacksRun := s.replacedThrough(w.After, cut, nil) < cut
 		if cut > s.chain.Sealed || lacksRun && i >= forget && now.Sub(w.cutAt) < noteAfter {
 			return
 		} else if w.After != n.queued { // an earlier one was forgotten before the cluster had an epoch
@@ -117,13 +131,19 @@ func (s *set) onlyInBundles() (stretches []uint64) {
 	if s.state == nil {
 		return nil
 	}
+	if s.inRaftLog() {
+		for _, c := range s.lastCopies {
+			stretches = append(stretches, c.after, c.through)
+		}
+		return append(stretches, s.keptThrough, math.MaxUint64)
+	}
 	for _, c := range append(slices.Clip(s.lastCopies), lastCopies{after: s.windows[0].After, through: math.MaxUint64}) {
 		if c.after >= s.notes.from {
 			c.after = max(c.after, s.notes.synced)
 		} else if c.through > s.notes.from && c.through <= s.notes.synced {
 			c.through = s.notes.from
 		}
-		if reach := s.runs().Reach(c.after); reach < c.through {
+		if reach := s.replacedThrough(c.after, c.through, nil); reach < c.through {
 			stretches = append(stretches, reach, c.through)
 		}
 	}

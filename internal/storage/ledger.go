@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage/bundlelog"
-	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
@@ -33,9 +31,13 @@ type ledger struct {
 	sealable run.Cut
 	// passed has the latest verdicts' marks, and outlasts their windows.
 	passed []At
-	// lastCopies are in order, and lie before the windows.
-	lastCopies []lastCopies
-	notes      *notes
+	// lastCopies are in order, and lie before the windows. Set 0's are the state's kept windows instead, through the cut keptThrough.
+	lastCopies  []lastCopies
+	keptThrough uint64
+	began       began
+	// readBack has the archived runs among those stretches and the windows whose objects this node has read.
+	readBack map[run.Info]bool
+	notes    *notes
 }
 
 // heldWindow is a window that the node holds.
@@ -83,9 +85,6 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	} else if s.state == nil || u.GetAfter() > s.chain.Known || !s.hasWindowAfter(u.GetAfter()) {
 		if s.state == nil && s.erasure.wasEmpty {
 			s.erasure.before.Store(state.GetErasure().GetDisks())
-		}
-		if s.state == nil {
-			s.noteFirstHeard(state)
 		}
 		s.restart(state)
 	} else if !s.digestsAgree(u) {
@@ -144,7 +143,7 @@ func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
 	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
 		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, number: state.GetSealedWindows(), slack: state.GetSealedSlack()}}}
-	s.lastCopies = []lastCopies{{catalog.Origin, sealed, bundlelog.Windows{End: state.GetSealedWindows()}}}
+	s.beginLastCopies(state)
 	s.notes = &notes{from: sealed, queued: sealed, synced: sealed}
 	if digest == 0 {
 		s.chain.Undigested = sealed

@@ -4,19 +4,106 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/window"
 )
 
 // So many bytes of rescued bundles wait for one sync, which is well within the bundle log's queue.
 const rescueBatch = 4 << 20
 
-// Rescue copies the bundles of these verdicts of set 0 from the Raft log to the bundle log, where peers can still fetch
+// Rescue goes before a snapshot replaces the Raft log. It saves the bundles of set 0's unsealed verdicts, and those of the
+// sealed windows that the node has no run of.
+func (n *Node) Rescue(ctx context.Context, unsealed []*pb.Verdict, kept []*pb.NotedWindow) error {
+	err := n.rescue(ctx, unsealed)
+	if s, closed := n.set(0); closed == nil {
+		for _, w := range kept {
+			s.mu.Lock()
+			lacks := s.replacedThrough(w.GetAfter(), cutOf(w), nil) < cutOf(w)
+			s.mu.Unlock()
+			if err == nil && lacks {
+				err = s.rescueSealed(ctx, w)
+			}
+		}
+	}
+	return err
+}
+
+func cutOf(w *pb.NotedWindow) uint64 { return w.Verdicts[len(w.Verdicts)-1].GetIndex() }
+
+// KeepLastCopies takes the windows of set 0 whose verdicts the state has kept, as of a sealed cut. It saves those that may be last copies,
+// and reports whether the Raft log may then go through that cut. The log cannot wait for their runs, since it only goes from its start.
+func (n *Node) KeepLastCopies(ctx context.Context, sealed uint64, kept []*pb.NotedWindow) bool {
+	s, err := n.set(0)
+	if err != nil {
+		return true
+	}
+	unsaved, ok := s.takeKept(sealed, kept)
+	for _, w := range unsaved {
+		if err := s.rescueSealed(ctx, w); err != nil {
+			return false
+		}
+		hasAny := slices.ContainsFunc(w.Verdicts, func(v *pb.Verdict) bool { written, _ := s.log.Has(nameOf(v), v.GetSum()); return written })
+		s.mu.Lock()
+		if i := s.lastCopiesThrough(cutOf(w)); i >= 0 && hasAny {
+			s.lastCopies[i].rescued = true
+		} else if i >= 0 {
+			s.lastCopies = slices.Delete(s.lastCopies, i, i+1)
+		}
+		s.mu.Unlock()
+	}
+	return ok
+}
+
+// takeKept makes set 0's list of last copies, and returns the windows in it that are only in the Raft log.
+func (s *set) takeKept(sealed uint64, kept []*pb.NotedWindow) (unsaved []*pb.NotedWindow, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.state == nil {
+		return nil, len(kept) == 0
+	}
+	var list []lastCopies
+	for _, w := range kept {
+		if i := s.lastCopiesThrough(cutOf(w)); i >= 0 {
+			list = append(list, s.lastCopies[i])
+		} else if cutOf(w) > s.keptThrough && slices.ContainsFunc(w.Verdicts, window.HasBundle) {
+			list = append(list, lastCopies{after: w.GetAfter(), through: cutOf(w)})
+		}
+	}
+	if s.keptThrough < sealed || len(list) != len(s.lastCopies) {
+		s.toPlan.Ring()
+	}
+	s.lastCopies, s.keptThrough = list, sealed
+	s.keepLastCopies(s.watcher.peerViews(s.cfg.Clock.Now()), false)
+	for _, w := range kept {
+		if i := s.lastCopiesThrough(cutOf(w)); i >= 0 && !s.lastCopies[i].rescued {
+			unsaved = append(unsaved, w)
+		}
+	}
+	return unsaved, true
+}
+
+// lastCopiesThrough finds a stretch by its end, or returns -1. It needs s.mu.
+func (s *set) lastCopiesThrough(cut uint64) int {
+	return slices.IndexFunc(s.lastCopies, func(c lastCopies) bool { return c.through == cut })
+}
+
+// rescueSealed leaves the reserve alone. A server whose log could not go on would never learn of the trims that free its disk.
+func (s *set) rescueSealed(ctx context.Context, w *pb.NotedWindow) error {
+	if !s.hasRoom(int64(w.GetWeight()) + Reserve) {
+		s.problems.logger.Warn("the disk has no room to keep a sealed window until its run is here", "cut", cutOf(w))
+		return nil
+	}
+	return s.node.rescue(ctx, w.Verdicts)
+}
+
+// rescue copies the bundles of these verdicts of set 0 from the Raft log to the bundle log, where peers can still fetch
 // them once the Raft log is gone. It returns when they are synced. The Raft log may lack any of the entries, or have
 // others in their place.
-func (n *Node) Rescue(ctx context.Context, verdicts []*pb.Verdict) error {
+func (n *Node) rescue(ctx context.Context, verdicts []*pb.Verdict) error {
 	var buf []byte
 	stored, waiting, bytes := make(chan error, len(verdicts)), 0, 0
 	await := func() error {

@@ -1,7 +1,5 @@
 # A lagging server drops the last copy of events with its Raft log
 
-This bug is open.
-
 ## Found by
 
 An independent test of local work beside the archive, as a lead. A trial on real processes confirmed it.
@@ -13,20 +11,40 @@ returned. `set accept-loss` gave up all 30.
 
 ## Cause
 
-After an erasure the peers have dropped their logs, so the server fetches a snapshot. `resetLog` in `internal/authority/consensus` then drops
-its log without asking whether the node has runs for it. A storage node spares such bundles, but `keepLastCopies` leaves out set 0.
+There were three causes, and only the first is about servers.
 
-The snapshot is not the whole cause. In one run with no erasure the server needed none, and the bytes stayed on a server's disk, but the command
-still gave the events up. Why it did not use them was not traced.
+1. The state kept no verdicts of set 0's sealed windows, and a server kept none of their entries, since a majority of the servers' disks takes the log with it.
+   That overlooked the archive, which holds the only copy of an old run. A snapshot, or an ordinary cut of the log, dropped the entries.
+2. A node of any set dropped its bundles for an archived run's index or name, whether that came from a peer, from the index's copy in the archive, or from the ledger.
+   Only whole runs were guarded by a look at the object, and bundles only while the archive was down.
+3. `set accept-loss` asked for bundles only where no node had a run's index. That is why it gave up bytes that were still on a disk.
 
 ## Fix
 
-None has been tried. A server would have to keep those entries with their verdicts until it has read the object, and the command would have to use them.
+The missing rule is that **only a whole run, or an object that the node has read, replaces bundles.** `replacesBundles` alone says so, for the bundles, their noted verdicts,
+the node's report to the leader and an erasure. So a node may now take any index or name, and the two checks that forbade it are gone. One of those could hold up a replacement beside a lost object.
+
+From version 8 the state keeps set 0's verdicts as it does those of other sets. A server lets its log go only after it has looked at each kept window. If it has no run
+that replaces one, and no peer offers a whole one, it first copies the entries to its bundle log. It does the same before a snapshot replaces the log.
+
+`set accept-loss` asks for the bundles of a lost or damaged object's windows. Each node sorts them into temporary runs, and writes the run again from those.
+
+| Option | Why not |
+| --- | --- |
+| Refuse the index until the object has been read | A new server replays the leader's whole log on a quiet cluster, so it would not vote while the archive is down |
+| Hold the Raft log until the run is here | A log goes only from its start, so one lost object would fill the disk |
+| Sort the server's windows into runs before the snapshot | A server that dies within a window has only a part of it, and has no verdict for the last entries |
 
 ## Cost
 
-None so far.
+The state and its snapshots have the verdicts of one or two more windows of set 0, and of about 16 while a server is away. The log is cut up to a beat later.
+A node that has bundles of an archived run reads that object once, and an erasure waits for that. If the object is lost, the erasure waits for `set accept-loss`.
+
+Four cases are not covered. A node that is replaced before the loss is accepted leaves with its bundles, and the state lets their verdicts go, so the command can only refuse.
+Holding the replacement up was tried, and stopped it for every restarted node, which cannot tell whether its old bundles matter.
+A server with no room beyond its reserve lets the entries go, with a warning, since its log must go on. A storage node that restarts
+reads only the 32 newest objects whole, and only opens older ones, so it can miss a damaged block in those. Windows of set 0 that were sealed before `upgrade finish` have no verdicts.
 
 ## Test
 
-The trial `lagging-server-drops-the-last-copy-with-its-log` in `knownbugs` is expected to fail.
+The four tests in `internal/server/lagging_copies_test.go`. `TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown` no longer forbids the name, and still demands the bundles.

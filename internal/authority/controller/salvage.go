@@ -321,7 +321,14 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	for set := range v.sources {
 		v.sets[set].dropStale(v.readable.archived[set])
 	}
+	saved, err := c.findBundlesOfObjects(ctx, v, &kept)
+	if err != nil {
+		return err
+	}
 	v.noteLostObjects()
+	for _, rw := range v.rewrites {
+		rw.Verdicts = saved[setExtent{rw.set, rw.Extent}]
+	}
 	for set, src := range v.sources {
 		found := &v.sets[set]
 		v.findLost(src, found.extents(), found.bundles, verdicts[set])

@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A node may still have bundles of a lost run's windows. If it or the state has kept their verdicts, the run's stand-in gets those events.
@@ -72,6 +73,31 @@ func (p *lostPiece) within(kept []state.KeptWindow) []state.KeptWindow {
 	return slices.DeleteFunc(slices.Clone(kept), func(w state.KeptWindow) bool { return w.After < p.After || w.Cut > p.Through })
 }
 
+// findBundlesOfObjects returns the verdicts with which some bundles give events of each lost object. An earlier release cannot use them.
+func (c *Controller) findBundlesOfObjects(ctx context.Context, v *survey, kept *[sets.Max][]state.KeptWindow) (map[setExtent][]*pb.Verdict, error) {
+	saved := map[setExtent][]*pb.Verdict{}
+	if c.server.Version() < uint32(version.V8) {
+		return saved, nil
+	}
+	for _, src := range v.sources {
+		objects := &v.sets[src.Set].objects
+		lost := slices.DeleteFunc(slices.Collect(maps.Keys(objects.unread)), func(e run.Extent) bool { return !objects.isLost(e) })
+		if len(lost) == 0 {
+			continue
+		} else if err := c.addNoted(ctx, v, src.Set, &kept[src.Set]); err != nil {
+			return nil, err
+		}
+		for _, extent := range lost {
+			p := lostPiece{set: src.Set, Holding: salvage.Holding{Extent: extent}}
+			if err := c.findBundles(ctx, v, &p, kept[src.Set]); err != nil {
+				return nil, err
+			}
+			saved[setExtent{src.Set, extent}] = p.Verdicts
+		}
+	}
+	return saved, nil
+}
+
 // findBundles asks the nodes for a lost run's bundles, and adds what they have to the survey.
 func (c *Controller) findBundles(ctx context.Context, v *survey, p *lostPiece, kept []state.KeptWindow) error {
 	kept = p.within(kept)
@@ -122,6 +148,9 @@ func (v *survey) unplacedRequests(unheld []run.Span) iter.Seq2[query.Source, sal
 				}
 			}
 			for _, rw := range v.rewrites {
+				if rw.set == src.Set {
+					request.Verdicts = append(request.Verdicts, rw.Verdicts...)
+				}
 				for _, span := range rw.lost {
 					if rw.set == src.Set && v.holes[span.Shard] != 0 && span.End > v.readable.firsts[span.Shard] {
 						request.Spans = append(request.Spans, span)
@@ -129,6 +158,8 @@ func (v *survey) unplacedRequests(unheld []run.Span) iter.Seq2[query.Source, sal
 					}
 				}
 			}
+			slices.SortFunc(request.Verdicts, func(a, b *pb.Verdict) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
+			request.Verdicts = slices.CompactFunc(request.Verdicts, func(a, b *pb.Verdict) bool { return a.GetIndex() == b.GetIndex() })
 			if request.Spans = run.Join(request.Spans); request.Through != 0 && len(request.Spans) > 0 && !yield(src, request) {
 				return
 			}

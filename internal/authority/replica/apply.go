@@ -118,7 +118,6 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.barredKeys.Store(&barredKeys{ids: machine.BarredKeys(), rates: machine.KeyRates()})
 	a.lastTrim.Store(machine.LastTrim())
 	a.layout.Store(machine.Layout())
-	a.logNeededAfter.Store(machine.LogNeededAfter())
 	newEpoch := a.noteReached()
 	a.mu.Unlock()
 	if newEpoch {

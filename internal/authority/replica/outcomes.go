@@ -40,7 +40,6 @@ func (r *Replica) watch(entries []consensus.Entry, outcomes []state.Outcome) (c 
 	if c.sets {
 		layout := r.machine.Layout()
 		c.erasureCut = r.layout.Swap(layout).GetErasureCut() < layout.GetErasureCut()
-		r.logNeededAfter.Store(r.machine.LogNeededAfter())
 	}
 	c.version, c.keys = r.machine.Version(), outcomes[0].Barred || outcomes[0].Limited // a command is a batch by itself
 	if c.keys {

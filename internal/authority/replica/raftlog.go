@@ -21,6 +21,31 @@ func (a app) NeededAfter() uint64 {
 	return max(min(a.logNeededAfter.Load(), a.storage.RaftLogNeededAfter()), a.space.sealedElsewhere.Load())
 }
 
+// keepLastCopies lets the log go once the storage node has seen to the sealed windows in it, whose runs it may lack.
+func (r *Replica) keepLastCopies() {
+	r.mu.RLock()
+	m := r.machine
+	if m == nil {
+		r.mu.RUnlock()
+		return
+	}
+	neededAfter, sealed, kept := m.LogNeededAfter(), m.Sealed(0), keptFor(m, r.cfg.ID)
+	r.mu.RUnlock()
+	if r.storage.KeepLastCopies(r.ctx, sealed, kept) {
+		r.logNeededAfter.Store(neededAfter)
+	}
+}
+
+// keptFor returns set 0's sealed windows that still have their verdicts. A server that has yet to join has only what another gave it.
+func keptFor(m *state.Machine, server uint64) (kept []*pb.NotedWindow) {
+	if m.IsMemberOf(0, server) {
+		for _, w := range m.KeptWindows(0) {
+			kept = append(kept, &pb.NotedWindow{After: w.After, Weight: w.Weight, Verdicts: w.Verdicts})
+		}
+	}
+	return kept
+}
+
 // strandedEvery is how often a leader looks for damaged entries that only a seal can free.
 const strandedEvery = time.Second
 
@@ -56,7 +81,7 @@ var _ consensus.Keeper = app{}
 // Nominate implements consensus.Keeper.
 func (a app) Nominate(term, learner uint64) bool { return a.controller.Nominate(term, learner) }
 
-// Rescue implements consensus.Keeper. The snapshot says which entries have confirmed events that are not sealed, which
+// Rescue implements consensus.Keeper. The snapshot says which entries have confirmed events that may have no other copy, which
 // this server may not know of the end of its own log.
 func (a app) Rescue(ctx context.Context, snapshot io.Reader) error {
 	machine, err := state.Load(snapshot)
@@ -67,7 +92,7 @@ func (a app) Rescue(ctx context.Context, snapshot io.Reader) error {
 		return errors.New("that server has a history which was given up, as by a vouch under an earlier release while it was away: " +
 			"keep a copy of its data folder, then empty that and its witness folder, and start it again")
 	}
-	if err := a.storage.Rescue(ctx, machine.Verdicts(0, machine.SetState(0).GetSealed())); err != nil {
+	if err := a.storage.Rescue(ctx, machine.Verdicts(0, machine.Sealed(0)), keptFor(machine, a.cfg.ID)); err != nil {
 		return fmt.Errorf("saving the events of the log that it replaces: %w", err)
 	}
 	return nil

@@ -103,7 +103,7 @@ type Replica struct {
 	applying       atomic.Bool                // the apply goroutine is at work, and fires applied when it is done
 	version        atomic.Uint32              // the machine's
 	lastTrim       atomic.Uint64              // the machine's
-	logNeededAfter atomic.Uint64              // the machine's, as of the last snapshot or change of the sets
+	logNeededAfter atomic.Uint64              // the machine's, as of the last keepLastCopies
 	barredKeys     atomic.Pointer[barredKeys] // the machine's
 	verifying      atomic.Pointer[verification]
 	founding       founding
@@ -195,6 +195,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.controller.Start()
 	r.tasks.Go(func() { r.readers.ServeFollowers(r.ctx) })
 	r.tasks.Go(r.eraseLogs)
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, beat, r.keepLastCopies) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
 	r.memory.keep(&r.cfg, r.node)
 	r.tasks.Go(r.followProofs)

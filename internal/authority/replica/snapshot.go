@@ -134,7 +134,6 @@ func (r *Replica) maybeSnapshot(index uint64, now time.Duration) {
 		return
 	}
 	s.logged, s.began = 0, now
-	r.logNeededAfter.Store(r.machine.LogNeededAfter()) // only apply changes the machine
 	if wanted := r.space.freeLog.Swap(false); !wanted && r.raft.Load().Leading {
 		r.tasks.Go(r.copySnapshot)
 		return

@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
-// A node that is away while a window is sealed has that window's bundles, and no run. They are the last copy if the others' disks are
-// then lost, but only the verdicts say which of their bytes are events. So the state keeps those of each sealed window until the
+// A node that is away while a window is sealed has that window's bundles, and no run. They are the last copy if the others' disks or the
+// archive's object are then lost, but only the verdicts say which of their bytes are events. So the state keeps those of each sealed window until the
 // leader releases them: see sets.View.Kept, and journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
 
 // These are part of the log's format.
@@ -19,7 +19,7 @@ const (
 )
 
 func (m *Machine) keeps(l *ledger) bool {
-	return m.has(keptVerdicts) && !l.OnServers // a majority of the servers' disks takes the log with it
+	return m.has(keptVerdicts) && (!l.OnServers || m.has(keptOnServers))
 }
 
 // noteReceipts takes those of a bundle that has counted.
@@ -75,13 +75,14 @@ type KeptWindow struct {
 	Verdicts   []*pb.Verdict
 	// Fullness is about 1 for a window that was cut because of its weight.
 	Fullness float64
+	Weight   uint64
 }
 
 // KeptWindows returns a set's, oldest first.
 func (ts *setTable) KeptWindows(set wire.SetID) (windows []KeptWindow) {
 	l := ts.ledgers[set]
 	for _, w := range l.KeptWindows {
-		windows = append(windows, KeptWindow{w.After, w.Cut, verdictsIn(l.kept, w.After, w.Cut), float64(w.Weight) / float64(ts.windowWeight)})
+		windows = append(windows, KeptWindow{w.After, w.Cut, verdictsIn(l.kept, w.After, w.Cut), float64(w.Weight) / float64(ts.windowWeight), w.Weight})
 	}
 	return windows
 }
@@ -89,5 +90,13 @@ func (ts *setTable) KeptWindows(set wire.SetID) (windows []KeptWindow) {
 // Noted returns a window whose verdicts a node has kept itself.
 func (ts *setTable) Noted(w *pb.NotedWindow) KeptWindow {
 	weight := w.GetWeight() + uint64(len(w.GetVerdicts()))*verdictWeight
-	return KeptWindow{w.GetAfter(), w.GetVerdicts()[len(w.GetVerdicts())-1].GetIndex(), w.GetVerdicts(), float64(weight) / float64(ts.windowWeight)}
+	return KeptWindow{w.GetAfter(), w.GetVerdicts()[len(w.GetVerdicts())-1].GetIndex(), w.GetVerdicts(), float64(weight) / float64(ts.windowWeight), weight}
+}
+
+// Sealed returns the cut through which a set is sealed.
+func (ts *setTable) Sealed(set wire.SetID) uint64 { return ts.ledgers[set].State.GetSealed() }
+
+// IsMemberOf reports whether a node is among a set's present members.
+func (ts *setTable) IsMemberOf(set wire.SetID, node uint64) bool {
+	return sets.Find(ts.ledgers[set].State.GetMembers(), node) != nil
 }

@@ -85,6 +85,7 @@ const (
 	savesOnServers applyRule = 3          // set 0 takes every save of a group's share
 	fingerprints   applyRule = version.V4 // runs keep which batch each event came in
 	keptVerdicts   applyRule = version.V4 // the verdicts of sealed windows are kept for a node that lags
+	keptOnServers  applyRule = version.V8 // and for a server that does, since the archive may lose their run
 	queuedErasures applyRule = version.V4 // an erasure waits for the last one, where it took its place
 	datedErasures  applyRule = version.V5 // one that has waited says when it was asked for, since a recovery may lie between
 	erasedIndexes  applyRule = version.V8 // an erasure waits until every node is rid of the old indexes of archived runs

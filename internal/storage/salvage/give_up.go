@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/repair"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -20,7 +24,7 @@ import (
 const claimRetry = 100 * time.Millisecond
 
 // giveUp writes a run again. If lost.Object is CopyUnread, the Spans are the events that may go. If it is ObjectMissing, all may go
-// but the Spans, which may be millions fewer. Either way the rest must come from this node or a peer, or nothing changes.
+// but the Spans, which may be millions fewer. Either way the rest must come from this node, a peer or the Verdicts' bundles, or nothing changes.
 func (s *Node) giveUp(ctx context.Context, lost Holding) error {
 	lost.Spans = run.Join(slices.Clone(lost.Spans))
 	for {
@@ -54,11 +58,57 @@ func (s *Node) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding)
 	if peers.Spares, err = s.Repairer.Spares(ctx, r); err != nil {
 		return err
 	}
+	sorted, release := s.sparesOfBundles(ctx, lost)
+	defer release()
+	peers.Spares = append(peers.Spares, sorted...)
 	err = s.Set.Rewrite(ctx, r, nil, func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} })
 	if err == nil {
 		s.Repairer.Wake()
 	}
 	return err
+}
+
+// sparesOfBundles sorts each window of the Verdicts into a temporary run. It passes over one that fails, since a node drops its bundles
+// once a peer has written the run again, and that peer then gives the events.
+func (s *Node) sparesOfBundles(ctx context.Context, lost Holding) (spares repair.Spares, release func()) {
+	var files []run.Scratch
+	load := s.loaderWithFormer(ctx, new(atomic.Bool))
+	for left := lost.Verdicts; len(left) > 0; {
+		n := cmp.Or(slices.IndexFunc(left, (*pb.Verdict).GetCut)+1, len(left))
+		w := Holding{Extent: run.Extent{After: left[0].GetIndex() - 1, Through: left[n-1].GetIndex()}, Verdicts: left[:n]}
+		left = left[n:]
+		file, err := s.Catalog.Scratch()
+		var index *run.Reader
+		if err == nil {
+			files = append(files, file)
+			index, err = s.sortInto(ctx, file, w, load)
+		}
+		if err != nil {
+			s.Logger.Warn("cannot sort the bundles of a lost object's window", "cut", w.Through, "error", err)
+			continue
+		}
+		spares = append(spares, repair.SpareOf(index, file, w.Through)...)
+	}
+	return spares, func() {
+		for _, file := range files {
+			_ = file.Close()
+		}
+	}
+}
+
+func (s *Node) sortInto(ctx context.Context, file run.Scratch, w Holding, load window.Loader) (*run.Reader, error) {
+	sorted, err := sortVerdicts(ctx, w, load)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Set.Sorted()
+	defer sorted.Close()
+	header := run.Header{Extent: w.Extent, StartMilli: w.Verdicts[0].GetServiceMs(), EndMilli: w.Verdicts[len(w.Verdicts)-1].GetServiceMs()}
+	info, err := run.Write(ctx, io.NewOffsetWriter(file, 0), run.Contents{Header: header, Spans: sorted.Seek(0, 0), Ended: sorted.Ended, Scratch: s.Catalog.Scratch, Version3: true})
+	if err != nil {
+		return nil, err
+	}
+	return run.Open(info, file)
 }
 
 // givingUp is a cursor over a run, which splits each span that it cannot read into gaps and the peers' events.

@@ -1,0 +1,114 @@
+package server_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// lagBehindAnObject has a node store 10 events of each stream, and be away while the others archive them. It returns that object's file.
+func lagBehindAnObject(t *testing.T, onStorageNodes bool) (c *historyCluster, away *local.Node, object string) {
+	folder := t.TempDir()
+	if c = startHistoryCluster(t, archive.Folder{FS: disk.Dir(folder)}); onStorageNodes {
+		c.useStorageNodes()
+	}
+	away, others := c.holders[2], c.holders[:2]
+	c.stop(others[1]) // so that an append needs the last node
+	c.check(c.write(10))
+	c.start(others[1])
+	c.awaitHealth()
+	c.stop(away)
+	for _, n := range others {
+		c.until("the events are archived", func() bool {
+			if i := slices.IndexFunc(c.files(n, "*.index"), func(name string) bool { return !strings.Contains(name, "-0e-") }); i >= 0 {
+				object = strings.TrimSuffix(filepath.Base(c.files(n, "*.index")[i]), "index") + "run"
+				return true
+			}
+			c.seal(1)
+			return false
+		})
+	}
+	if onStorageNodes {
+		c.dropBundles(others)
+		object = "set1-" + object
+	}
+	return c, away, filepath.Join(folder, object)
+}
+
+// returnTwice lets a node take the index of a lost object, and then forget that it has never read the object.
+func (c *historyCluster) returnTwice(away *local.Node, object string) {
+	c.start(away)
+	name := strings.TrimPrefix(strings.TrimSuffix(filepath.Base(object), "run"), "set1-") + "index"
+	c.until("it has the index", func() bool { return len(c.files(away, name)) > 0 })
+	c.check(c.write(400))   // which seals some windows
+	time.Sleep(time.Second) // in which it would drop its bundles
+	c.stop(away)
+	c.start(away)
+	c.check(c.write(400)) // which seals some windows
+}
+
+func TestALostObjectIsSavedFromTheBundlesOfANodeThatWasAway(t *testing.T) {
+	for name, onStorageNodes := range map[string]bool{"server": false, "storage node": true} {
+		t.Run(name, func(t *testing.T) {
+			c, away, object := lagBehindAnObject(t, onStorageNodes)
+			c.check(os.Remove(object))
+			c.returnTwice(away, object)
+			c.wantNothingLost()
+			c.check(c.client.Admin().Erase(c.ctx))
+		})
+	}
+}
+
+func TestALostObjectIsSavedFromALogThatASnapshotHasReplaced(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, false)
+	c.dropBundles(c.holders[:2])
+	c.check(os.Remove(object))
+	c.returnTwice(away, object)
+	c.wantNothingLost()
+	c.check(c.client.Admin().Erase(c.ctx))
+}
+
+// The archive lists the copy of an old run's index, so the node takes its name from the ledger.
+func TestANodeThatTakesALostObjectsNameKeepsItsBundles(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, true)
+	c.archiveRuns(moreThanTheNewest, c.holders[:2])
+	c.options.IndexCache = 1
+	for _, n := range c.holders[:2] {
+		c.stop(n)
+		c.start(n)
+		c.until("the indexes are evicted", func() bool { return !c.hasIndex(n) })
+	}
+	c.check(os.Remove(object))
+	c.returnTwice(away, object)
+	c.wantNothingLost()
+}
+
+func TestADamagedObjectIsSavedFromTheBundlesOfANodeThatWasAway(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, true)
+	data, err := os.ReadFile(object)
+	c.check(err)
+	data[100] ^= 1 // in its first block
+	c.check(os.WriteFile(object, data, 0o600))
+	c.returnTwice(away, object)
+	c.wantNothingLost()
+}
+
+// dropBundles leaves some nodes no bundle of a sealed window, from which a lost object could be saved. Only an erasure is sure to do that.
+func (c *historyCluster) dropBundles(nodes []*local.Node) {
+	_, err := c.client.Admin().BeginErasure(c.ctx)
+	c.check(err)
+	for _, n := range nodes {
+		c.until("the erasure has ended on the disk", func() bool {
+			_, err := os.Stat(filepath.Join(n.Dir, c.setDir, "erased"))
+			_, inLog := os.Stat(filepath.Join(n.Dir, "log-erased"))
+			return err == nil && (c.setDir != "" || inLog == nil)
+		})
+	}
+}
