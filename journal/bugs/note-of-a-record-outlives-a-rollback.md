@@ -14,12 +14,12 @@ By reading, 0.7.0 leaves the file `recorded` beside the witness.
 
 ## Fix
 
-**It is open, and no fix has been tried.** The note could name the witness that it was written with.
+The note names the run that kept the record, and counts only beside a witness of that run. Any start of an earlier release begins another.
 
 ## Cost
 
-None yet.
+Each run writes eight bytes to memory.
 
 ## Test
 
-The expected failure `note-of-a-record-outlives-a-rollback` in `knownbugs`.
+`TestOnlyTheWitnessesOwnRunCanHaveGivenUpARecord` in `internal/authority/consensus`.

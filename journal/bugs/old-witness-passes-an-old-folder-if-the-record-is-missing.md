@@ -19,7 +19,7 @@ An empty file beside the witness says that the server has a record. If that reco
 ## Cost
 
 A server that begins a new record must catch up from a leader, and a lone one needs a vouch. Moving the record along costs nothing.
-A witness of an earlier release has no such file, and passes as before, since an upgrade needs no record. So does one that was last written under `no_record`. The upgrade steps and the manual say to delete unused witness folders.
+A witness of an earlier release has no such file, and passed as before until [a later fix](witness-of-0-7-passes-an-old-folder-without-a-record.md).
 
 ## Test
 

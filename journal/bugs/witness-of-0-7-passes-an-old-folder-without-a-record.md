@@ -14,12 +14,16 @@ Only a witness of this release says that its server had a record. One without th
 
 ## Fix
 
-**It is open, and no fix has been tried.** From version 8 on, a witness without the note could count as outdated unless the server has `no_record`.
+A server that is set up to keep a record misses it, whatever its witness says. It starts unsure, and its disk counts as an old one until the record returns or it has caught up.
+The note now matters only to a server that changes to `no_record`.
+
+The first idea was to apply that from version 8 on. But the version is in the data folder, and the old folder of this bug says 7.
 
 ## Cost
 
-None yet.
+An upgrade now needs the record, or else a leader to catch up from. A lone server, or a majority that restarts together, needs a vouch if it comes with a witness and no record,
+as from release 0.6.0 or from `no_record`. One that has `no_record` before and after is not affected, and nothing can show that its witness is old.
 
 ## Test
 
-The expected failure `witness-of-0-7-passes-an-old-folder-without-a-record` in `knownbugs`.
+`TestAnEarlierReleasesWitnessExcusesNoMissingRecord` in `internal/authority/consensus`.

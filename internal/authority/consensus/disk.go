@@ -29,8 +29,9 @@ type Disk struct {
 	last *witnessRecord
 	// redone stands for the record's slots once the log has all that they had at the start, and is otherwise nil.
 	redone *witnessRecord
-	// recordLasts says that the next start should find the record, and recordNoted that the witness says whether that is so.
-	recordLasts, recordNoted bool
+	// recordLasts says that the next start should find the record. notedRun is the run of which the witness says whether that is so.
+	recordLasts bool
+	notedRun    uint64
 	// cramped says that the last write did not fit the disk.
 	cramped bool
 
@@ -99,7 +100,9 @@ func (d *Disk) Write(w *Write) error {
 	if err := d.acked.finish(p, d.last); err != nil {
 		return err
 	}
-	w.recordErr, d.recordNoted = p.membersErr, d.recordNoted || d.witness.noteRecord(d.recordLasts)
+	if w.recordErr = p.membersErr; d.notedRun != d.last.Run && d.witness.noteRecord(d.recordLasts, d.last.Run) {
+		d.notedRun = d.last.Run
+	}
 	return nil
 }
 

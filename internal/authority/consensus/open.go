@@ -117,7 +117,7 @@ func (c *Core) start(d *Disk, witnessed *witnessRecord, cfg CoreConfig) error {
 	}
 	known, unread := w.readIncarnations(c.id, c.nonce, d.log.Mark(), c.writer.savedRoster)
 	e := evidence{epochs: c.history.chain(), mark: d.log.Mark(), state: c.state, log: &c.log, witness: witnessed, lead: w.lead(), superseded: known.superseded, record: recorded}
-	e.hadRecord = mayExist(w.fs, recordedName)
+	e.hadRecord = d.recordLasts || witnessed != nil && w.wasRecorded(witnessed)
 	e.firstStart = e.onlyFounded() && cmp.Or(cfg.Foundings, cfg.Witness).Remove(foundingWitness(c.state.Founding)) == nil
 	v := e.judge()
 	if err := cmp.Or(w.follow(v, witnessed, describe(d.log, c.writer.savedHistory)), v.refusal, unread); err != nil {

@@ -96,6 +96,43 @@ func TestAnOlderWitnessExcusesNoMissingRecord(t *testing.T) {
 	}
 }
 
+func TestAnEarlierReleasesWitnessExcusesNoMissingRecord(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := recordingWorld(t, size)
+		each(w.all(), (*server).kill, func(s *server) {
+			w.must(s.witness.Remove(recordedName))
+			s.record = disk.NewMem(w.rand)
+		})
+		each(w.all(), (*server).start)
+		w.expectNoLeader(3 * time.Second)
+		w.servers[1].expectProblem("its record is gone")
+	}
+}
+
+func TestOnlyTheWitnessesOwnRunCanHaveGivenUpARecord(t *testing.T) {
+	for _, ranWithout := range []bool{false, true} {
+		w := recordingWorld(t, 1)
+		s := w.leader()
+		if s.kill(); ranWithout { // under an earlier release, which leaves the note alone
+			note, err := disk.ReadFile(s.witness, recordedName)
+			w.must(err)
+			s.record = nil
+			s.start()
+			w.settle()
+			s.kill()
+			file, err := s.witness.Create(recordedName)
+			w.must(err)
+			_, err = file.WriteAt(note, 0)
+			w.must(errors.Join(err, file.Close()))
+		}
+		c, d, err := Open(CoreConfig{ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Record: disk.NewMem(w.rand), RecordEnds: true, Nonce: 1, Proposer: s})
+		if w.must(err); c.sure() != ranWithout {
+			t.Errorf("it has run without a record: %v, and its doubt is %q", ranWithout, c.trust.doubt)
+		}
+		w.must(d.Close())
+	}
+}
+
 func TestServersBeginNewRecordsOneAtATime(t *testing.T) {
 	w := recordingWorld(t, 3)
 	for _, s := range w.all() {

@@ -23,7 +23,7 @@ type evidence struct {
 	// The witness is in memory, so no image takes it back, but a reboot takes it away. It is nil if it is gone or garbled.
 	// It is old if the server has since run with another, which only the record can show.
 	witness *witnessRecord
-	// hadRecord says that the witness was last written beside a record that lasts. Earlier releases do not say so.
+	// hadRecord says that the server may have had a record that lasts: it keeps one now, or kept one in the witness's run.
 	hadRecord bool
 	// firstStart says that the witness of the folder's founding was still there, so that no copy of the folder has run on this machine.
 	firstStart bool

@@ -195,15 +195,30 @@ func (w *witness) lead() position {
 	return position{le.Uint64(b[:]), le.Uint64(b[8:])}
 }
 
-// recordedName is an empty file beside the witness, which says that the server has a record. Only that can show that the witness is old.
+// recordedName is a file beside the witness, with the last run that kept a record as a u64. Only a record can show that the witness is old,
+// so a server that gives its record up must still miss it. An earlier release leaves the file as it is.
 const recordedName = "recorded"
 
 // noteRecord reports whether it has succeeded.
-func (w *witness) noteRecord(lasts bool) bool {
-	if lasts {
-		return touch(w.fs, recordedName) == nil
+func (w *witness) noteRecord(lasts bool, run uint64) bool {
+	if !lasts {
+		return !mayExist(w.fs, recordedName) || w.fs.Remove(recordedName) == nil
 	}
-	return !mayExist(w.fs, recordedName) || w.fs.Remove(recordedName) == nil
+	file, err := openOrCreate(w.fs, recordedName)
+	if err != nil {
+		return false
+	}
+	_, err = file.WriteAt(le.AppendUint64(nil, run), 0)
+	return errors.Join(err, file.Close()) == nil
+}
+
+// wasRecorded reports whether a witness's run kept a record, or may have.
+func (w *witness) wasRecorded(t *witnessRecord) bool {
+	b, err := disk.ReadFile(w.fs, recordedName)
+	if err != nil || len(b) != 8 {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return le.Uint64(b) == t.Run
 }
 
 // forget leaves the next run unsure.
