@@ -32,7 +32,7 @@ A rule's guard runs the real sweep with the new rules, and commits nothing. It l
 It gives an age limit no margin for the drift, so it refuses a little sooner than the sweep deletes.
 
 Apply cannot run a guard, since it does not know an event's log index, time or size. So the door asks a server, and logs the command with the objection. Apply then refuses it and remembers its stamp, as for any refusal.
-Had the door answered by itself, an earlier copy of the command could still have taken effect. A seek that comes between the guard and the commit counts as later than a rule, and [has a trim judged again](bugs/trim-passes-a-group-whose-seek-came-first.md).
+Had the door answered by itself, an earlier copy of the command could still have taken effect. A seek that comes between the guard and the commit counts as later than a rule, and [has a trim judged again](bugs/trim-passes-a-group-whose-seek-came-first.md), as [a new group](bugs/trim-passes-a-group-whose-creation-came-first.md) does.
 
 Nothing says whether a rule's sender knows of `wait_for`. So only `force`, which no older sender has, may end a wait. The command line runs the guard itself, which it must at version 7, and then always sends `force` with a rule.
 

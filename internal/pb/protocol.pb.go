@@ -366,7 +366,7 @@ type Request struct {
 	StampedByDoor bool `protobuf:"varint,120,opt,name=stamped_by_door,json=stampedByDoor,proto3" json:"stamped_by_door,omitempty"`
 	// From version 8, why a trim or a retention rule that is not forced must be refused. Its door has asked a server.
 	Objection string `protobuf:"bytes,731,opt,name=objection,proto3" json:"objection,omitempty"`
-	// From version 8, for a trim with no objection: the Response.seeks that the door was given. Apply refuses the trim after another seek.
+	// From version 8, for a trim with no objection: the Response.seeks that the door was given. Apply refuses the trim if a reader of its stream has been placed since.
 	SeeksSeen *uint64 `protobuf:"varint,732,opt,name=seeks_seen,json=seeksSeen,proto3,oneof" json:"seeks_seen,omitempty"`
 	// This renewal came as a datagram, so it does not show that the worker has a connection.
 	ByDatagram bool `protobuf:"varint,121,opt,name=by_datagram,json=byDatagram,proto3" json:"by_datagram,omitempty"`
@@ -1716,7 +1716,7 @@ type Response struct {
 	RecoveryFloor uint64 `protobuf:"varint,61,opt,name=recovery_floor,json=recoveryFloor,proto3" json:"recovery_floor,omitempty"`
 	// With a shard, from release 0.7.0: no reader can still hold a page of its stream that this server has pushed.
 	NonePushed bool `protobuf:"varint,100,opt,name=none_pushed,json=nonePushed,proto3" json:"none_pushed,omitempty"`
-	// With a shard's unread_by: how many seeks the cluster had applied since version 8, before the readers were looked at.
+	// With a shard's unread_by: how many seeks and creations of groups the cluster had applied since version 8, before the readers were looked at.
 	Seeks         uint64 `protobuf:"varint,101,opt,name=seeks,proto3" json:"seeks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

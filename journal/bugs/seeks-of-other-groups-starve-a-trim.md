@@ -14,12 +14,12 @@ The whole cluster has one count of seeks, and each outdates every trim on its wa
 
 ## Fix
 
-**It is open, and no fix has been tried.** A count for each reader would outdate only the trims that concern it.
+Only [a reader of the trim's own stream](trim-passes-a-group-whose-creation-came-first.md) outdates it. The same program then ended 145 trims beside 4,313 seeks in 10 s, on three busy cores.
 
 ## Cost
 
-None yet.
+None beyond that of the other fix. Seeks of a group that reads the stream still have each trim judged again, as they must.
 
 ## Test
 
-The expected failure `seeks-of-other-groups-starve-a-trim` in `knownbugs`.
+`TestOnlyItsOwnReadersOutdateTheVerdictOnATrim` in `internal/authority/state`.

@@ -14,12 +14,15 @@ Only a seek outdates the guard's verdict.
 
 ## Fix
 
-**It is open, and no fix has been tried.** The creation of a group could outdate it in the same way.
+A guard's verdict holds until a command places a reader of that stream. The state counts seeks and creations of groups together, and each group or pool remembers the count
+at its last one. Apply refuses the trim if one with a later count than the guard's reads the stream. That also ends [the starving of trims](seeks-of-other-groups-starve-a-trim.md).
+
+A rule's sweep needs nothing of the kind, since a rule can wait only for a group that exists, and that group cannot be deleted.
 
 ## Cost
 
-None yet.
+Each group, and each pool with blocks, has one more number in the state. A trim that any such command overtakes looks at every pool once.
 
 ## Test
 
-The expected failure `trim-passes-a-group-whose-creation-came-first` in `knownbugs`.
+`TestOnlyItsOwnReadersOutdateTheVerdictOnATrim` in `internal/authority/state`, and `TestATrimStopsNoGroupThatWasCreatedWhileItWasOnItsWay` in `internal/testing/nodesim`.

@@ -61,6 +61,8 @@ type pool struct {
 	cursorWriters []string
 	// soughtBlocks says which blocks have their cursors from a seek, and not from a holder. It may be shorter than the pool.
 	soughtBlocks []bool
+	// placedAt is what Seeks gave after its last seek, or after a group's creation.
+	placedAt uint64
 	// soughtInbox is the checksum of the inbox that the last cursor named which a seek has replaced, or 0. See backlog.go.
 	soughtInbox uint64
 	inbox       *inboxState // nil unless it is an inbox

@@ -89,6 +89,7 @@ func (m *Machine) createPool(spec *pb.PoolSpec, plan []stretch) *pool {
 		if m.has(fixedSplits) {
 			m.fixWidestRange(p)
 		}
+		m.notePlaced(p)
 	}
 	if spec.GetStartPaused() {
 		p.dealt().state = pb.PoolState_POOL_STATE_PAUSED

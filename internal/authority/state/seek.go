@@ -83,7 +83,11 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	}
 	m.noteMove(ids[0], r, whole != nil)
 	m.outdateTrims()
-	m.seeks += uint64(one(m.has(notedSeeks)))
+	if p, _ := m.poolOf(ids[0]); p != nil && p.group != nil {
+		m.notePlaced(p)
+	} else if p != nil {
+		m.notePlaced(p.outer)
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -99,6 +100,48 @@ func TestSeeksOfFailingShardsKeepThePoolWhole(t *testing.T) {
 		for id := range wire.ShardID(12) {
 			if phase := c.m.shard(id).phase; phase != held {
 				t.Errorf("in blocks of %d, shard %d ends in phase %d", block, id, phase)
+			}
+		}
+	}
+}
+
+func TestOnlyItsOwnReadersOutdateTheVerdictOnATrim(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V8)
+	r.must(&pb.PoolSpec{Name: "scans", Shards: 1})
+	r.must(&pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}})
+	r.must(&pb.PoolSpec{Name: "workers", Shards: 1, Partitions: 1})
+	group := func(name, prefix string) *pb.Request {
+		return request(&pb.PoolSpec{Name: name, Shards: 1, Group: &pb.GroupSpec{Prefix: prefix}})
+	}
+	seek := func(name string) *pb.Request {
+		return request(&pb.SeekRequest{Name: name, To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: 1234}})
+	}
+	seekBlock := func(cursor string) *pb.Request {
+		return request(&pb.SeekRequest{Name: "workers/block/0", To: &pb.SeekRequest_Cursor{Cursor: []byte(cursor)}})
+	}
+	for i, step := range []struct {
+		command  *pb.Request
+		outdates string
+	}{
+		{group("other", "elsewhere/"), ""},
+		{group("own", "scans/"), "scans/0"},
+		{seek("other"), ""},
+		{seek("own"), "scans/0"},
+		{seekBlock("another source"), ""},
+		{seekBlock("0" + inbox.SuffixOf("in")), "in/0"},
+	} {
+		seen := r.m.Seeks()
+		step.command.Stamp = r.must(&pb.StampRequest{}).GetStamp().GetStamp()
+		if failed := r.do(step.command)[0].GetError(); failed != nil {
+			t.Fatalf("step %d: %v", i, failed)
+		}
+		r.m = reload(t, snapshotOf(r.m))
+		for _, stream := range []string{"scans/0", "in/0"} {
+			trim := request(&pb.TrimRequest{Shard: stream, Before: 1})
+			trim.SeeksSeen, trim.Stamp = &seen, r.must(&pb.StampRequest{}).GetStamp().GetStamp()
+			if failed := r.do(trim)[0].GetError(); (failed != nil) != (stream == step.outdates) {
+				t.Errorf("after step %d, a trim of %s gave %v", i, stream, failed)
 			}
 		}
 	}

@@ -73,7 +73,7 @@ const (
 	doubtedRepeats  applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
 	summedPublishes applyRule = version.V7 // every publish names its epoch, so every producer that goes on has a running checksum
 	listedSnapshots applyRule = version.V8 // an inbox lists a limited number of streams with snapshots, and drops cursors that another tenant may have stored
-	notedSeeks      applyRule = version.V8 // seeks are counted, and a pool remembers which blocks have their cursors from one
+	notedSeeks      applyRule = version.V8 // seeks and new groups are counted, and a pool remembers which blocks have their cursors from one
 	distinctSums    applyRule = version.V8 // no two inboxes have one checksum
 
 	// Of storage.
