@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
 )
 
 // readUpToGap returns how many events a read gives, and where the stream goes on if the read ends at a gap.
@@ -169,4 +170,47 @@ func (c *historyCluster) wantGroupToPassGaps(group string) {
 	c.wantGroupToStopAtGaps(group)
 	c.check(c.client.Admin().SkipTrimmed(c.ctx, group, false))
 	c.wantGroupToGoOn(group)
+}
+
+// The lost piece also has later events of other streams, which the feed has not had.
+func TestAFeedIsNotToldOfLostEventsThatItHasHad(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		for _, earlier := range []int{0, 10} {
+			t.Run(fmt.Sprintf("sealed=%v,earlier=%d", sealed, earlier), func(t *testing.T) {
+				c := unmergedSet(t)
+				if earlier > 0 { // so that the streams get gaps, and are not trimmed
+					c.writeRun(earlier, "*-80e-*")
+				}
+				position := func() (last []byte) {
+					for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{}) {
+						c.check(err)
+						last = page.Position
+					}
+					return last
+				}
+				before := position()
+				c.check(c.write(10))
+				after, quiet := position(), c.leases[0]
+				c.leases = c.leases[1:]
+				if !sealed {
+					c.check(c.write(10))
+					c.loseFolders("bundles")
+				} else {
+					run := c.writeRun(10, "*-150e-*")
+					c.whileStopped(func(n *local.Node) {
+						c.check(errors.Join(os.Remove(c.files(n, run)[0]), os.RemoveAll(filepath.Join(n.Dir, c.setDir, "bundles"))))
+					})
+				}
+				c.until("the loss is accepted", func() bool { loss, err := c.acceptLoss(); return err == nil && loss.Streams > 0 })
+				c.awaitHealth()
+				ends := map[string]driftproof.Seq{}
+				for _, l := range c.leases {
+					ends[l.Shard()] = l.Next()
+				}
+				c.wantMissed(after, ends)
+				ends[quiet.Shard()] = quiet.Next()
+				c.wantMissed(before, ends)
+			})
+		}
+	}
 }

@@ -467,13 +467,18 @@ func (v *survey) markTrim(s lostStream) (before wire.Seq) {
 		index = cmp.Or(s.indexOf(whole.set, whole.in, whole.first), index) // or else a feed is told later in that run's time
 	}
 	var marked [sets.Max]bool
+	last := v.lastAppends[s.id] // a feed that is past it has had every event
 	for i, p := range slices.Backward(v.lost) {
 		if marked[p.set] {
 			continue
 		}
 		parts := s.lostIn(&p)
-		if len(parts) > 0 && (parts[0].after+1 < index || p.is(setExtent{whole.set, whole.in})) && v.fitsGap(p, s.id, whole.first) {
-			v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: s.id, First: whole.first - 1, End: whole.first}), whole.first
+		if len(parts) > 0 && parts[0].after < last && (parts[0].after+1 < index || p.is(setExtent{whole.set, whole.in})) && v.fitsGap(p, s.id, whole.first) {
+			mark := run.Span{Shard: s.id, First: whole.first - 1, End: whole.first}
+			if !p.Bundle && p.Digest != 0 && whole.first == v.ends[s.id] && last < p.Through { // only a gap can say where in the run it lies
+				mark.Trimmed, mark.Gap, mark.LastIndex = true, true, last
+			}
+			v.lost[i].Spans, before = append(p.Spans, mark), whole.first
 			marked[p.set] = true
 		}
 	}

@@ -92,7 +92,7 @@ func (v *survey) spread(gap run.Span, places []place) bool {
 			part.First = left.End - min(left.End-left.First, wire.Seq(max(room, 0)))
 			marks[window] += int(part.End - part.First)
 		} else {
-			part.LastIndex = p.through
+			part.LastIndex = min(p.through, v.lastAppends[gap.Shard]) // a feed that is past that has had every event
 		}
 		if part.First == part.End {
 			continue
