@@ -63,7 +63,6 @@ A pool whose workers have never begun is unknown, and so is a state before its w
 
 These were seen in an independent test, and stay. None deletes what an operator has not asked for.
 
-- A rule for a narrower prefix need not name the groups that the wider one waits for. The guard refuses it if it would pass one at once, and otherwise the command says who may be passed later.
 - After a seek to a time that is still to come, a trim of events that the group will never read needs `force`.
 - A trim with no stamp that was refused needs a stamp the next time, since it could be a late copy.
 - With a set down, a guard that needs it fails, and `force` goes on.

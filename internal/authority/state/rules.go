@@ -109,9 +109,10 @@ func (m *Machine) putRule(r *pb.Request, rule *pb.RetentionRule, mayBeLate bool)
 		old = m.rules[i]
 		if err := m.checkReplacing(key, old, rule); err != nil {
 			return err
-		} else if err := m.checkWaitsKept(old, rule); err != nil && !r.GetPutRetention().GetForce() {
-			return err
 		}
+	}
+	if err := m.checkWaitsKept(cmp.Or(old, m.ruleAround(rule)), rule); err != nil && !r.GetPutRetention().GetForce() {
+		return err
 	}
 	switch remove := isRemoval(rule); {
 	case remove && !found, proto.Equal(rule, old):

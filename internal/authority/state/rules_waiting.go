@@ -111,10 +111,12 @@ func (m *Machine) DeletesMoreOf(id wire.ShardID, rules []*pb.RetentionRule, bySi
 }
 
 // checkWaitsKept refuses a rule whose streams' age limit would no longer wait for a group. Its sender may be too old to know that it waits.
+// old is the rule that it replaces, or else the wider one that it overrides.
 func (m *Machine) checkWaitsKept(old, rule *pb.RetentionRule) error {
 	rule = m.ruleInEffect(rule)
 	for _, group := range old.GetWaitFor() {
-		if m.has(keptWaits) && rule.GetMaxAgeMs() > 0 && !slices.Contains(rule.GetWaitFor(), group) {
+		g := m.GroupNamed(group)
+		if m.has(keptWaits) && rule.GetMaxAgeMs() > 0 && !slices.Contains(rule.GetWaitFor(), group) && g != nil && prefix.Parse(g.Prefix).Overlaps(scopeOf(rule)) {
 			return refused("the rule for %q waits for a consumer group, and this would end that: name the group again, or set `force`, which the command line sends from release 0.8.0 on", old.GetName())
 		}
 	}

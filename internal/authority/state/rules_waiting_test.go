@@ -168,3 +168,28 @@ func TestACursorFromBeforeTheUpgradeDoesNotShowThatAnInboxHasAReader(t *testing.
 		t.Error("a cursor that a key of the whole cluster has stored is not trusted")
 	}
 }
+
+func TestANarrowerRuleEndsAWaitOnlyByForce(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V8)
+	r.must(&pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: "scans/eu/"}})
+	r.must(&pb.RetentionRule{Name: "scans/", IsPrefix: true, MaxAgeMs: 1000, WaitFor: []string{"g"}})
+	for _, step := range []struct {
+		rule *pb.RetentionRule
+		want pb.Code
+	}{
+		{&pb.RetentionRule{Name: "scans/eu/", IsPrefix: true, MaxAgeMs: 2000}, pb.Code_CODE_REFUSED},
+		{&pb.RetentionRule{Name: "scans/eu/1", MaxAgeMs: 2000}, pb.Code_CODE_REFUSED},
+		{&pb.RetentionRule{Name: "scans/eu/1"}, 0}, // which removes nothing
+		{&pb.RetentionRule{Name: "scans/eu/2", MaxAgeMs: 2000, Force: true}, 0},
+		{&pb.RetentionRule{Name: "scans/eu/3", MaxAgeMs: 2000, WaitFor: []string{"g"}}, 0},
+		{&pb.RetentionRule{Name: "scans/eu/4", MaxBytes: 2000}, 0},
+		{&pb.RetentionRule{Name: "scans/us/", IsPrefix: true, MaxAgeMs: 2000}, 0},
+	} {
+		command := request(step.rule)
+		command.Stamp = r.must(&pb.StampRequest{}).GetStamp().GetStamp()
+		if failure := r.do(command)[0].GetError(); failure.GetCode() != step.want {
+			t.Errorf("%v gave %v", step.rule, failure)
+		}
+	}
+}

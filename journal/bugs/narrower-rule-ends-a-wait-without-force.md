@@ -1,0 +1,25 @@
+# A narrower rule ended a wait for a group without `force`
+
+## Found by
+
+An independent test of the changes to retention, as a lead. A test of the state machine confirmed it.
+
+## How it showed
+
+A rule for `scans/` waited for a group. An age limit for `scans/eu/` that named no group was accepted with no `force`, and so could later delete what the group had not read.
+
+## Cause
+
+Only `force` may end a wait, since an older sender does not know of it. But the check looked only at the rule that was replaced, and not at one that was overridden.
+
+## Fix
+
+A new rule is held against the wider one that its streams had, for the groups that read any of them.
+
+## Cost
+
+From version 8, such a call of the API must name the group or set `force`. The command line sends that, after it has said who may be passed.
+
+## Test
+
+`TestANarrowerRuleEndsAWaitOnlyByForce` in `internal/authority/state`.
