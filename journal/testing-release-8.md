@@ -30,22 +30,29 @@ Every group of fixes had a fault that its own tests and scripts had passed, and 
 - **A change of behaviour needs a version too.** A server that tells a corrected time changes no message's form, and still cut off the nodes of the earlier release.
 - **A fix on three small nodes says nothing of the second set or of millions of shards.** The guard of a rule crashed servers that had a storage set, and a note for each stream held up appends at full size.
 
+## Leads that were followed
+
+| Lead | Outcome |
+| --- | --- |
+| A node takes an old run's name though only the copy of its index is left, and drops a last copy | Real, and [fixed](bugs/lagging-server-drops-the-last-copy-with-its-log.md). That also removed the check which could hold up a replacement beside a lost object |
+| A narrower rule need not name the groups that a wider one waits for | Real, and [fixed](bugs/narrower-rule-ends-a-wait-without-force.md) |
+| After an accepted loss, feeds report events that they had already delivered | Real, and [fixed](bugs/feed-is-told-of-lost-events-that-it-has-had.md) for a feed that has had all of a stream |
+| A vouch passes without `--above` once the marks on the votes have been cleared | Not real any more. Two servers came back from images beside a paused leader, on real processes. Their marks stayed, and all five vouches were refused, during the inquiry and after a restart |
+| A leftover `--new-folder` takes a bare mount point while its group has no saved position | Only in the moment between the first start's claim and its first page. A share saves a position even if there is no event, as `TestNewFolderIsSpentBeforeTheFirstEvent` shows |
+| When an earlier backup undoes a trim, readers that began after the trim stay without those events | It shows, and is no fault: such a position is past the events, which it never had a claim to. The steps of a restore now say so |
+| A leader of 0.7.0 beside nodes of 0.7.1 does not check the snapshots at `upgrade finish` | True by reading, and not tried. Both programs are released, and 0.8.0 does not serve at version 6, so the changelog says that all servers need 0.7.1 |
+| A partition that hides the new server lets `member replace` pass its check of the zones | True by reading, and left. A server that has yet to start looks the same, the manual says that it counts as a zone of its own, and the status names the zone later. It costs no event |
+
 ## Leads that nobody has followed
 
 All come from reading, unless they say otherwise.
 
 - A node whose clock has stepped past its peers' certificates, but not past its own, may not rejoin after a partition.
-- A leader of 0.7.0 beside nodes of 0.7.1 does not check the snapshots at `upgrade finish`.
-- A vouch may pass without `--above` once the marks on the votes have been cleared, and a server that has moved refuses to start if its record's path is no longer a mount point.
-- When an earlier backup undoes a trim, readers that began after the trim stay without those events.
-- A narrower rule need not name the groups that a wider one waits for.
-- A leftover `--new-folder` can give the export a bare mount point while its group has no saved position. A sound-looking mount point that 0.7 has marked passes for backups once its stray backup is deleted.
-- A replacement beside a lost object may hang while appends go on, and the searches of `comparesave.go` and `kept.go` still go into the archive.
+- A server that has moved refuses to start if its record's path is no longer a mount point.
+- A sound-looking mount point that 0.7 has marked passes for backups once its stray backup is deleted.
+- The searches of `comparesave.go` and `kept.go` still go into the archive.
 - If its only door is full, a Python worker keeps its shard and stores nothing, and a TypeScript consumer gets no page (seen once).
-- After an accepted loss, feeds report trimmed events that they had already delivered (seen in all four clients).
-- A partition that hides the new server lets `member replace` pass its check of the zones (seen once).
 - TypeScript workers of both releases sometimes lose leases of 2 to 5 s after an outage of the network (seen).
-- A node takes an old run's name whenever the archive lists the copy of its index, so it may drop a last copy if only the object is lost.
 - With 16 million shards and one restore, an append waited 135 ms during a backup (seen once, on a busy machine). A test of five recoveries in a row once timed out after a vouch. Neither was traced.
 - A stopped group that had caught up had 2 of 20 resizes fail (seen, and not traced).
 - A wrong step of the clocks from before `upgrade finish` counts at once at the finish.

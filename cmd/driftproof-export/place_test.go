@@ -168,3 +168,15 @@ func TestASeekStopsNoShareThatHasClosedNoFile(t *testing.T) {
 		})
 	}
 }
+
+func TestNewFolderIsSpentBeforeTheFirstEvent(t *testing.T) {
+	r := newTrial(t)
+	first := r.start("parquet", "out", t.TempDir(), "--new-folder")
+	client := r.cluster.Client()
+	await(t, "the group has a position", func() bool {
+		used, err := isUsed(t.Context(), client, owner{Group: "out", Shares: shares})
+		return err == nil && used
+	})
+	check(t, first.Process.Kill())
+	r.wantRefusal("has been read before", "parquet", "out", t.TempDir(), "--new-folder")
+}
