@@ -261,7 +261,7 @@ func (h local) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error 
 
 func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {
 	err := h.long(ctx, At{}, func(ctx context.Context, s *set) (err error) {
-		change, err = s.archiver.Round(ctx, lead)
+		change, err = s.archiver.Round(priority.Background(ctx, s.archivingIsLate), lead)
 		return err
 	})
 	return change, err

@@ -24,9 +24,10 @@ const roundLasts = 5 * time.Second
 // upkeep is the state of a set's jobs.
 type upkeep struct {
 	// jobs keep a former leader's call from overlapping the present one's. Calls for merging hold theirs only while they begin.
-	jobs      [Jobs]sync.Mutex
-	merges    [topLevel]mergeQueue
-	estimates estimates
+	jobs       [Jobs]sync.Mutex
+	merges     [topLevel]mergeQueue
+	estimates  estimates
+	archiveLag archiveLag
 
 	// late says that work has piled up, and shortOfRoom that the disk has no room to merge windows straight to the top level.
 	late, shortOfRoom atomic.Bool

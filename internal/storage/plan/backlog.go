@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+	"sort"
+	"time"
+)
 
 const (
 	// BusyGroups of one level, beyond MaxUnmerged runs, may be at work in a set that keeps up.
@@ -36,9 +40,36 @@ func (s *Stock) Late(atWork int) bool {
 	for _, r := range s.Local {
 		if waits, _ := saved.Next(r.After); s.Archives && r.Level == 0 && waits != r {
 			if left--; left == 0 {
-				return s.isOldEnoughToMove(r)
+				return s.isOlder(r, s.KeepLocal)
 			}
 		}
 	}
 	return false
+}
+
+// Overdue returns the size of the merged runs that have been due for the archive for some time, and that the node has yet to give up.
+func (s *Stock) Overdue(by time.Duration) (bytes int64) {
+	if !s.Archives {
+		return 0
+	}
+	young := sort.Search(len(s.Local), func(i int) bool { return !s.isOlder(s.Local[i], s.KeepLocal+by) })
+	for _, r := range s.Local[:young] {
+		// One that differs from the archive's runs may have to stay, as after a loss.
+		if there := s.Committed.Overlap(r.After, r.Through); r.Level >= ArchiveLevel && (len(there) == 0 || there[0].Extent == r.Extent) {
+			bytes += r.Bytes
+		}
+	}
+	return bytes
+}
+
+// fullBrake is the backlog, in runs, that leaves a door about 1 MB a second.
+const fullBrake = 320
+
+// ArchiveBacklog returns the runs by which doors should slow down for an archive that takes less than arrives, or less than zero.
+// A disk is there to take bursts. So that begins once overdue runs have used up half of its room, and writers then settle at the archive's pace.
+func ArchiveBacklog(overdue, free int64) int {
+	if overdue == 0 {
+		return -fullBrake
+	}
+	return int(fullBrake * float64(overdue-free) / float64(overdue+free))
 }

@@ -130,12 +130,12 @@ func (s *Stock) isWorthMerging(group catalog.Runs) bool {
 		return false
 	}
 	cheap := group.Bytes() <= s.SmallGroup || group.Events() <= fewEvents && IsSparse(group, s.IndexBytes)
-	return cheap || s.Archives && s.isOldEnoughToMove(group[len(group)-1])
+	return cheap || s.Archives && s.isOlder(group[len(group)-1], s.KeepLocal)
 }
 
-func (s *Stock) isOldEnoughToMove(r catalog.Run) bool {
+func (s *Stock) isOlder(r catalog.Run, age time.Duration) bool {
 	h, err := s.Header(r)
-	return err == nil && h.EndMilli <= s.ServiceMilli-s.KeepLocal.Milliseconds()
+	return err == nil && h.EndMilli <= s.ServiceMilli-age.Milliseconds()
 }
 
 // IsSparse reports whether runs are little but the marks of trimmed spans. Each has one for every stream, and a merge joins those.
