@@ -59,10 +59,7 @@ func (s *set) removeLeft(state *pb.SetState, later catalog.Runs) error {
 	if err := s.checkMembersHold(state); err != nil {
 		return err
 	}
-	for job := range s.jobs {
-		s.jobs[job].Lock()
-		defer s.jobs[job].Unlock()
-	}
+	defer s.pauseUpkeep()()
 	defer s.runsChanged()
 	below := sets.Window{Number: state.GetSealedWindows(), Slack: state.GetSealedSlack()}.Oldest()
 	s.setFloor(below)

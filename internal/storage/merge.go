@@ -90,7 +90,7 @@ type merger struct {
 func (s *set) stock() *plan.Stock {
 	return &plan.Stock{Listing: s.layout.Load().listing, Committed: s.archiver.Committed(), FanIn: s.cfg.FanIn, SmallGroup: s.cfg.SmallGroup,
 		Archives: s.node.archive.Any(), KeepLocal: s.cfg.KeepLocal, ServiceMilli: s.serviceTime(), ShortOfRoom: s.shortOfRoom.Load(),
-		Header: s.header, IndexBytes: s.indexBytes}
+		Split: s.split.Load(), Header: s.header, IndexBytes: s.indexBytes}
 }
 
 // indexBytes returns the size of a run's index, or zero if it cannot be opened.
@@ -161,7 +161,7 @@ func (m *merger) look() {
 	due, unmerged := stock.Due(m.level, settled)
 	due = slices.DeleteFunc(slices.Concat(m.remains, due), func(parts catalog.Runs) bool { return m.repairer.Suspects(parts...) || !m.catalog.Has(parts[0]) })
 	state := m.layout.Load().state
-	m.view, m.few = plan.Queue{Self: m.cfg.ID, Spared: m.spared(state), Cores: m.cfg.Cores, Settled: settled}, unmerged <= plan.MaxUnmerged
+	m.view, m.few = plan.Queue{Self: m.cfg.ID, Spared: m.spared(state), Settled: settled}, unmerged <= plan.MaxUnmerged
 	if m.view.Members, m.view.Joining = nodesOf(state); len(due) > 0 {
 		m.view.Peers = m.askPeers(slices.MinFunc(due, func(a, b catalog.Runs) int { return cmp.Compare(a[0].After, b[0].After) })[0].After)
 	}
@@ -169,10 +169,11 @@ func (m *merger) look() {
 	defer q.mu.Unlock()
 	if m.replaced {
 		return
-	} else if m.level+1 == topLevel && len(q.busy) == 0 {
-		whole := stock.Whole(settled)
-		m.shortOfRoom.Store(len(whole) > 0 && !m.hasRoom(roomToMerge(whole[0].Bytes())))
+	} else if m.level+1 == topLevel {
+		due = m.lookAtSaved(stock.Whole(settled), due)
 	}
+	// The cores are shared with the node's other levels and sets that have work.
+	m.view.Cores = m.cfg.Cores / (1 + int(m.node.busyQueues.Load()) - min(len(q.busy), 1))
 	now, before := m.cfg.Clock.Now(), q.due
 	q.due = make(map[run.Extent]*dueGroup, len(due))
 	var groups []plan.Group
@@ -183,7 +184,7 @@ func (m *merger) look() {
 			g, passed = new(dueGroup), 0
 		}
 		q.due[whole], g.Wait = g, m.view.Look(whole, g.Wait, passed)
-		if !slices.ContainsFunc(q.busy, func(t *mergeTask) bool { return t.Whole == whole }) {
+		if !q.isBusyWith(whole) {
 			groups = append(groups, plan.Group{Parts: parts, Whole: whole, Number: hash(whole.Through), Wait: g.Wait})
 		}
 	}
@@ -201,6 +202,24 @@ func (m *merger) look() {
 			t.stop()
 		}
 	}
+}
+
+// lookAtSaved notes which whole groups of windows must be merged in two steps after all, and takes those from due. It needs q.mu.
+func (m *merger) lookAtSaved(whole, due []catalog.Runs) []catalog.Runs {
+	if len(m.q.busy) == 0 { // or else the room is in use for that very purpose
+		m.shortOfRoom.Store(len(whole) > 0 && !m.hasRoom(roomToMerge(whole[0].Bytes())))
+	}
+	for _, windows := range whole {
+		if extent := windows.Joined(topLevel); m.view.IsSplit(windows) && !m.q.isBusyWith(extent) {
+			m.split.Store(extent.Through)
+			due = slices.DeleteFunc(due, func(parts catalog.Runs) bool { return parts[0] == windows[0] })
+		}
+	}
+	return due
+}
+
+func (q *mergeQueue) isBusyWith(whole run.Extent) bool {
+	return slices.ContainsFunc(q.busy, func(t *mergeTask) bool { return t.Whole == whole })
 }
 
 // askPeers returns what the peers that are up have and are merging, from a log index on.
@@ -269,7 +288,9 @@ func (m *merger) begin(next plan.Merge, g *dueGroup) bool {
 	}
 	ctx, stop := context.WithCancel(priority.Background(m.ctx, m.upkeepIsLate))
 	t := &mergeTask{next, c, stop}
-	q.busy = append(q.busy, t)
+	if q.busy = append(q.busy, t); len(q.busy) == 1 {
+		m.node.busyQueues.Add(1)
+	}
 	m.tasks.Go(func() {
 		done, err := m.merge(ctx, t)
 		if ctx.Err() != nil { // it has given way, or the call has ended
@@ -280,6 +301,9 @@ func (m *merger) begin(next plan.Merge, g *dueGroup) bool {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.busy, g.Failed, g.failure = slices.DeleteFunc(q.busy, func(other *mergeTask) bool { return other == t }), !done, err
+		if len(q.busy) == 0 {
+			m.node.busyQueues.Add(-1)
+		}
 		q.changed.Fire()
 	})
 	return true

@@ -39,12 +39,15 @@ func TestLaterGroupsAreMergedBesideASlowMerge(t *testing.T) {
 	n.addWindows(4, plan.TinyGroup/2+100)
 	second := n.mergeAside(Trims{})
 	eventually(t, "the later groups are merged", func() bool { return levelsOf(n.runs()) == "0011" })
-	release()
+	// A node that has left its set removes its runs during such a pause, and no merge may put one back.
+	time.AfterFunc(50*time.Millisecond, release)
+	n.pauseUpkeep()()
+	if levels := levelsOf(n.runs()); levels != "111" {
+		t.Errorf("upkeep counts as paused while the runs have the levels %s", levels)
+	}
 	first()
 	second()
-	if n.check(); levelsOf(n.runs()) != "111" {
-		t.Errorf("the runs have the levels %s", levelsOf(n.runs()))
-	}
+	n.check()
 }
 
 type stoppableClock struct {
@@ -56,18 +59,43 @@ func (c *stoppableClock) Now() clock.Instant {
 	return cmp.Or(clock.Instant(c.stoppedAt.Load()), c.System.Now())
 }
 
+// hearPeerForGood restarts a node and stops its clock, so that no busy machine can make it count its peer as down.
+func (n *node) hearPeerForGood() *stoppableClock {
+	clk := new(stoppableClock)
+	n.shut()
+	n.clock = clk
+	n.open()
+	n.seal()
+	clk.stoppedAt.Store(int64(clk.Now()))
+	n.until("it hears its peer", func() bool { _, up := n.watcher.peersInOrder(); return up == 1 })
+	return clk
+}
+
+func TestWindowsThatAPeerMergesInTwoStepsAreNotMergedInOneToo(t *testing.T) {
+	t.Parallel()
+	nodes := newSet(t, newHistory(1, 1), large, newMem(1), newMem(2))
+	n, peer := nodes[0], nodes[1]
+	n.addWindows(8, 3000)
+	n.addWindows(4, 2000)
+	n.hearPeerForGood()
+	if saved := n.stock().SavedUp(n.runs()); len(saved) != 4 {
+		t.Fatalf("it saves up %v", saved)
+	}
+	_, err := peer.rewrite(t.Context(), peer.runs()[8:10], 1, nil)
+	must(t, err)
+	must(t, n.tidy(Trims{}, JobMergeRuns))
+	if saved := n.stock().SavedUp(n.runs()); len(saved) > 0 || len(n.runs()) != 12 {
+		t.Errorf("it saves up %d runs, and has the levels %s", len(saved), levelsOf(n.runs()))
+	}
+}
+
 func TestANodeStepsInOnlyForAMergeThatGetsNowhere(t *testing.T) {
 	t.Parallel()
 	disks := []*heldCreates{{FS: newMem(1)}, {FS: newMem(2)}}
 	nodes := newSet(t, newHistory(1, 1), Options{FanIn: 2}, disks[0], disks[1])
 	owner, other := nodes[0], nodes[1]
-	clk := new(stoppableClock)
-	other.shut()
-	other.clock = clk
-	other.open()
 	owner.addWindows(2, 1000)
-	clk.stoppedAt.Store(int64(clk.Now())) // or else a busy machine could make it count the first node as down
-	eventually(t, "it hears its peer", func() bool { _, up := other.watcher.peersInOrder(); return up == 1 })
+	clk := other.hearPeerForGood()
 	for _, d := range disks {
 		d.hold.Lock()
 	}

@@ -43,7 +43,7 @@ func (s *set) rewriteAs(ctx context.Context, w rewriting) (written run.Info, _ e
 		if err := s.withContents(ctx, w, func(c run.Contents) (err error) {
 			draft, err = s.write(ctx, c, func() {
 				// A bounded pause, since sealing may be waiting for the very space that this write will free.
-				if s.sealsLate() {
+				if s.sealingGoesFirst() {
 					_ = clock.Sleep(ctx, s.cfg.Clock, 10*time.Millisecond)
 				}
 			})

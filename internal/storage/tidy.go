@@ -23,7 +23,9 @@ const roundLasts = 5 * time.Second
 
 // upkeep is the state of a set's jobs.
 type upkeep struct {
-	// jobs keep a former leader's call from overlapping the present one's. Calls for merging hold theirs only while they begin.
+	// jobs keep a former leader's call from overlapping the present one's. Calls for merging hold theirs only while they begin,
+	// and mergers for reading until they end.
+	mergers    sync.RWMutex
 	jobs       [Jobs]sync.Mutex
 	merges     [topLevel]mergeQueue
 	estimates  estimates
@@ -31,6 +33,8 @@ type upkeep struct {
 
 	// late says that work has piled up, and shortOfRoom that the disk has no room to merge windows straight to the top level.
 	late, shortOfRoom atomic.Bool
+	// split is as in a plan.Stock.
+	split atomic.Uint64
 
 	// These need the set's lock.
 	claims   []*claim
@@ -97,7 +101,23 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 			r.repairer.MendObjects(ctx)
 		}
 	}
+	s.mergers.RLock()
+	defer s.mergers.RUnlock()
 	return r.mergeAll(uint8(job-JobMergeWindows), unlock)
+}
+
+// pauseUpkeep returns once no job is at work, and lets none begin until resume is called.
+func (s *set) pauseUpkeep() (resume func()) {
+	for job := range s.jobs {
+		s.jobs[job].Lock()
+	}
+	s.mergers.Lock()
+	return func() {
+		s.mergers.Unlock()
+		for job := range s.jobs {
+			s.jobs[job].Unlock()
+		}
+	}
 }
 
 // hasCut reports whether the ledger has a cut, with the same history before it.

@@ -9,6 +9,8 @@ import (
 const (
 	// BusyGroups of one level, beyond MaxUnmerged runs, may be at work in a set that keeps up.
 	BusyGroups = 3
+	// More groups than calmAtWork at once take as much of the disk with their rests as fewer would without, so resting then gains nothing.
+	calmAtWork = 2
 	// Merging is behind once BehindGroups of one level wait, beyond MaxUnmerged runs. At 500,000 events a second, that is five minutes' windows.
 	BehindGroups = 8
 )
@@ -36,7 +38,7 @@ func (s *Stock) Late(atWork int) bool {
 		return true
 	}
 	// With a young age for the archive, far fewer than MaxUnmerged runs are meant to wait.
-	left := (BusyGroups + atWork) * n
+	left := (BusyGroups + min(atWork, calmAtWork)) * n
 	for _, r := range s.Local {
 		if waits, _ := saved.Next(r.After); s.Archives && r.Level == 0 && waits != r {
 			if left--; left == 0 {

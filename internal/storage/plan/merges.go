@@ -31,7 +31,8 @@ type Queue struct {
 	// These are as in a View.
 	Members, Joining []uint64
 	Spared           uint64
-	Cores            int
+	// Cores is this queue's share of the node's.
+	Cores int
 	// Peers are those that have just answered.
 	Peers []Peer
 	// Settled are the node's runs that may be rewritten.
@@ -89,6 +90,16 @@ func (q *Queue) AtPeers(due []Group) (n int) {
 		}
 	}
 	return n
+}
+
+// IsSplit reports whether a peer has begun to merge some windows in two steps. It does so if it had no more groups to spare for saving up,
+// as when it has yet to copy an earlier one. To merge them in one step as well would do all of that work twice.
+func (q *Queue) IsSplit(windows catalog.Runs) bool {
+	whole := windows.Joined(topLevel)
+	return slices.ContainsFunc(q.Peers, func(p Peer) bool {
+		return slices.ContainsFunc(p.Merging, func(through uint64) bool { return whole.After < through && through < whole.Through }) ||
+			slices.ContainsFunc(p.Runs.Overlap(whole.After, whole.Through), func(r catalog.Run) bool { return r.Level == 1 })
+	})
 }
 
 // Merges returns what the node may begin, in the order in which it should: the oldest first, since the archive takes

@@ -49,6 +49,8 @@ type Stock struct {
 	ServiceMilli int64
 	// ShortOfRoom says that the disk has no room to merge windows straight to the top level.
 	ShortOfRoom bool
+	// Split is the end of a group of windows that is no longer saved up, since a peer has merged some of them.
+	Split uint64
 	// Header and IndexBytes look up what a run's name does not say. The second gives zero if the run cannot be opened.
 	Header     func(catalog.Run) (run.Header, error)
 	IndexBytes func(catalog.Run) int64
@@ -156,7 +158,8 @@ func (s *Stock) toMergeOnce(runs catalog.Runs) (groups []catalog.Runs) {
 	earlier := s.Bytes - s.Runs.From(runs[0].After).Bytes()
 	for before, group := range runs.WindowGroups(n) {
 		first := group[:min(n, len(group))].Bytes()
-		if len(group) >= n && first > s.SmallGroup && earlier+before >= int64(n*n)*first && len(groups) < savedGroups && s.fillsInTime(group) {
+		if len(group) >= n && first > s.SmallGroup && earlier+before >= int64(n*n)*first && len(groups) < savedGroups &&
+			group[len(group)-1].Through != s.Split && s.fillsInTime(group) {
 			groups = append(groups, group)
 		}
 	}

@@ -68,13 +68,19 @@ func TestMergesInAnyOrderMakeRunsThatNestAndLeaveFew(t *testing.T) {
 	})
 }
 
-func TestGroupsThatNodesAreAtDoNotMakeMergingLate(t *testing.T) {
+func TestAFewGroupsThatNodesAreAtDoNotMakeMergingLate(t *testing.T) {
 	var runs catalog.Runs
-	for range 5*4 + 10 {
+	for range 4*4 + 10 {
 		runs = withWindow(runs, 1000)
 	}
-	if s := stockOf(runs, 4, 10*time.Second); !s.Late(5-BusyGroups) || s.Late(6-BusyGroups) {
-		t.Errorf("of five groups that are due, %d must wait for a slot", BusyGroups)
+	if s := stockOf(runs, 4, 10*time.Second); !s.Late(1) || s.Late(2) {
+		t.Errorf("of four groups that are due, %d must wait for a slot", BusyGroups)
+	}
+	for range 4 {
+		runs = withWindow(runs, 1000)
+	}
+	if !stockOf(runs, 4, 10*time.Second).Late(5) {
+		t.Error("five merges at once go on resting")
 	}
 }
 
