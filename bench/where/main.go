@@ -3,8 +3,8 @@
 //	go run ./bench/where scenarios/harborline.toml duration=20s seed=7
 //
 // Arguments after the file override its keys. It prints when each phase of the start had finished, how long single requests
-// took, what each kind of process did meanwhile, and the worst seconds. journal/where-the-time-goes.md explains the columns.
-// It exits with 1 if a promise was broken.
+// took, what each kind of process did meanwhile, the worst seconds, and the stages of any append that a door logged as slow.
+// journal/where-the-time-goes.md explains the columns. It exits with 1 if a promise was broken.
 package main
 
 import (
@@ -60,6 +60,10 @@ func run(args []string) error {
 		return err
 	}
 	if err := writeTables(os.Stdout, s, r, start, samples); err != nil {
+		return err
+	}
+	logs, _ := filepath.Glob(filepath.Join(dir, "*", "logs", "*.log"))
+	if err := writeSlowest(os.Stdout, logs); err != nil {
 		return err
 	} else if len(r.Violations) > 0 {
 		return fmt.Errorf("a promise was broken: %s", r.Violations[0])
