@@ -21,7 +21,7 @@ the exception for fresh ids out of Go, and the door's trust in apply's verdict "
 ## A retry without a mark
 
 A caller over HTTP may know no running checksum, and must still be able to send its last call again. So from version 7 the inbox keeps the number at which the last publish began, and the running checksum before it. A sender at
-that number takes that checksum for its own, and needs no further rule. A call that was partly a repeat is not covered, since only its new part was published. Its retry may get a conflict that names the next number.
+that number takes that checksum for its own, and needs no further rule. Of a call that was partly a repeat only the new part is published, so from version 8 [its head says where the call began](bugs/retry-without-a-mark-is-refused-if-it-began-with-repeats.md).
 
 A call of a replay that has lost its mark passes for such a retry. So the door [compares a replay](bugs/replay-with-the-look-ups-mark-confirms-events-that-differ.md) at each number from which a sender without one can start.
 
@@ -60,8 +60,7 @@ In 0.7.0 the door [could by then have stored the new events of that call](bugs/o
 
 Release 0.8.0 never runs beside such a door, and has none of this code. Its Java, Python and TypeScript clients refuse a given id until the cluster has version 7.
 
-A retry without a mark stays refused if its call was stored before version 7, or began with repeats. In the first case nothing is left to compare it with.
-In the second, the publish's head would have to carry the call's start, which is a change of format for a fault that loses nothing.
+A retry without a mark stays refused if its call was stored before version 7, or began with repeats and was stored before version 8. Nothing is left to compare it with.
 
 ## The Go client of 0.6.0
 

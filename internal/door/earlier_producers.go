@@ -104,7 +104,7 @@ func (c *conn) screenLookUp(find *pb.FindInboxRequest, reply func([]byte)) func(
 	}
 	return func(coded []byte) {
 		var response pb.Response
-		if wire.ParseMessage(coded, &response) != nil || response.GetInbox().GetNext() <= 1 || c.door.version() < version.V8 {
+		if wire.ParseMessage(coded, &response) != nil || response.GetInbox().GetNext() <= 1 || c.door.Version() < version.V8 {
 			reply(coded)
 		} else if err := c.earlier.screen(find.GetProducer(), id, response.GetInbox()); err != nil {
 			reply(wire.AppendMessage(nil, pb.Failure(err)))

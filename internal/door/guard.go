@@ -23,7 +23,7 @@ func guardOf(req *pb.Request) *pb.Request {
 // command passes one on to the leader. One that would stop a reader goes with an objection, so that apply refuses it and its late copies.
 func (d *Door) command(from net.Conn, req *pb.Request, reply upstream.Reply) {
 	ask := guardOf(req)
-	if ask == nil || d.version() < version.V8 {
+	if ask == nil || d.Version() < version.V8 {
 		d.upstream.Commands.Add(from, req, reply)
 		return
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// version returns the cluster's.
-func (d *Door) version() uint8 { return d.cfg.Net.Versions().Current() }
+// Version returns the cluster's.
+func (d *Door) Version() uint8 { return d.cfg.Net.Versions().Current() }
 
 // refuseUnknown keeps what the cluster's version does not know out of the log, where it would stop the servers.
 // It returns a coded refusal, or nil. Queries change nothing, so their unknown fields are ignored.
@@ -16,7 +16,7 @@ func (d *Door) refuseUnknown(req *pb.Request) []byte {
 	if wire.Lane(req) == 0 && !wire.IsStamped(req) {
 		return nil
 	}
-	v := d.version()
+	v := d.Version()
 	if wire.IsVouch(req) { // it is never logged, and must work on data of any version
 		v = d.cfg.Net.Versions().Program.Newest
 	}

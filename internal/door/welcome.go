@@ -29,7 +29,7 @@ func OnlyLoses(was, is []string) bool {
 
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
-	w := &pb.Welcome{Cluster: d.cfg.Cluster, Founding: d.Founding(), Self: d.cfg.Addr, Doors: t.GetGateways(), Version: uint32(d.version()), Zones: t.GetZones(),
+	w := &pb.Welcome{Cluster: d.cfg.Cluster, Founding: d.Founding(), Self: d.cfg.Addr, Doors: t.GetGateways(), Version: uint32(d.Version()), Zones: t.GetZones(),
 		Revocations: t.GetRevocations()}
 	for _, m := range t.GetMembers() {
 		w.Servers = append(w.Servers, m.GetDoorAddr())

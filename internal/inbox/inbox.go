@@ -75,7 +75,18 @@ type Head struct {
 	Epoch         uint32
 	Before, Added uint64
 	Opening       Opening
+	// From version 8, the call of a sender with no running checksum says what it had before the publish, since its retry will begin there.
+	Repeats Repeats
 }
+
+// Repeats are a sender's events that the inbox had already, with what they add to the running checksum.
+type Repeats struct {
+	Count uint32
+	Added uint64
+}
+
+// repeatsBytes has a zero at the end, so that no Opening has such a length.
+const repeatsBytes = 4 + 8 + 1
 
 func (h *Head) appendTo(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(varint.Append(b, h.Key, h.Producer.Birth), h.Producer.Sum)
@@ -84,7 +95,9 @@ func (h *Head) appendTo(b []byte) []byte {
 	}
 	if le := binary.LittleEndian; h.Epoch != 0 {
 		b = le.AppendUint64(le.AppendUint64(le.AppendUint32(b, h.Epoch), h.Before), h.Added)
-		b = append(b, h.Opening...)
+		if b = append(b, h.Opening...); h.Repeats.Count > 0 {
+			b = append(le.AppendUint64(le.AppendUint32(b, h.Repeats.Count), h.Repeats.Added), 0)
+		}
 	}
 	return b
 }
@@ -98,6 +111,10 @@ func ParseHead(b []byte) (_ Head, ok bool) {
 		if h.Epoch, h.Before, h.Added = r.Uint32(), fixed64(), fixed64(); h.Epoch == 0 {
 			return h, false
 		}
+	}
+	if n := len(r.Rest) - repeatsBytes; n >= 0 && n%sumBytes == 0 {
+		h.Repeats, r.Rest = Repeats{binary.LittleEndian.Uint32(r.Rest[n:]), binary.LittleEndian.Uint64(r.Rest[n+4:])}, r.Rest[:n]
+		r.Bad = r.Bad || h.Repeats.Count == 0
 	}
 	h.Opening = Opening(r.Rest)
 	return h, !r.Bad && len(h.Opening)%sumBytes == 0 && (h.Opening == "" || h.Producer.Birth == 0)
@@ -118,6 +135,11 @@ type Coder struct {
 // NewCoder takes what a server has said of the inbox to the key that will publish.
 func NewCoder(to *pb.Inbox, from Producer) *Coder {
 	return &Coder{head: Head{Key: to.GetKeyId(), Producer: from, Shape: to.GetShape(), Epoch: to.GetEpoch()}, first: wire.ShardID(to.GetFirstShard()), partitions: uint64(max(to.GetPartitions(), 1))}
+}
+
+// After has the publishes say that their call began at a number, with some repeats that have been compared.
+func (c *Coder) After(number uint64, repeats []wire.Message) {
+	c.head.Repeats = Repeats{uint32(len(repeats)), added(number, repeats)}
 }
 
 // Code returns a publish as one item of an Appends frame, in buf if it fits, and the mark after it.

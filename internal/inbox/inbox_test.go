@@ -32,7 +32,7 @@ func FuzzPublish(f *testing.F) {
 		if from.Birth == 0 {
 			opening = openingOf(4, messages)
 		}
-		if h, ok := ParseHead(s.Cursor); !ok || s.Number != 4 || h != (Head{9, from, 5, sum(messages[0]), sum(messages[1]), 2, 7, after.Sum - 7, opening}) {
+		if h, ok := ParseHead(s.Cursor); !ok || s.Number != 4 || h != (Head{9, from, 5, sum(messages[0]), sum(messages[1]), 2, 7, after.Sum - 7, opening, Repeats{}}) {
 			t.Fatalf("the publish reads back as %+v with %+v", s, h)
 		}
 	})

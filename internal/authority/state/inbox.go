@@ -120,6 +120,8 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 		return s, h, wire.Fenced
 	case h.Epoch == 0 && m.has(summedPublishes): // a sender from before version 6 then looks the epoch up
 		return s, h, wire.Fenced
+	case h.Repeats.Count > 0 && (!m.has(notedRepeats) || uint64(h.Repeats.Count) >= s.Number):
+		return s, h, wire.Fenced
 	case m.halt != nil: // which stops all other appends by ending their sessions
 		return s, h, wire.Fenced
 	case m.Authorize(h.Key, pb.Role_ROLE_WRITE, p.inbox.reach) != nil || wire.Binding(a.Secret) != wire.BindingOf(m.key(h.Key)):
@@ -161,9 +163,14 @@ func (ap *appender) publish(p *pool, a *wire.Append, place int) wire.Status {
 			p.inbox.beginSum(&h)
 		}
 		before, _ := p.inbox.find(h.Producer) // judgePublish has found it
-		eventBefore := before.lastSum
+		began, eventBefore := s.Number-uint64(h.Repeats.Count), before.lastSum
+		if began == before.last.number && began != s.Number {
+			eventBefore = before.last.eventBefore
+		} else if began != s.Number {
+			eventBefore = 0
+		}
 		if known := p.inbox.advance(&h, s.Number+uint64(a.Events())); ap.m.has(lastPublishes) {
-			known.last = lastPublish{s.Number, known.sum - h.Added, eventBefore}
+			known.last = lastPublish{began, known.sum - h.Added - h.Repeats.Added, eventBefore}
 		}
 		ap.numberParts(p, &s, inbox.Token, place)
 	}

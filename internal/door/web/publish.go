@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // After a refusal the door tries again, ever more slowly, since the caller might not wait at all.
@@ -29,6 +30,7 @@ type publisher struct {
 	door interface {
 		Call(context.Context, *pb.Key, *pb.Request) (*pb.Response, error)
 		Publish(ctx context.Context, key *pb.Key, item []byte) (wire.Status, error)
+		Version() uint8
 	}
 	clock   clock.Clock
 	inboxes *inboxCache
@@ -164,6 +166,7 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 	if err != nil {
 		return at, err
 	}
+	knowsNoSum := from.Sum == 0
 	if at.Epoch != 0 && at.Epoch != found.GetEpoch() || id.IsStopped(at.Epoch, found.GetEpoch()) {
 		found = nil
 	}
@@ -178,7 +181,11 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 			}
 		}
 		at.Epoch = found.GetEpoch()
-		coded, after := inbox.NewCoder(found, id).Code(nil, 0, at.Mark, messages[at.repeated:])
+		coder := inbox.NewCoder(found, id)
+		if knowsNoSum && found.GetRunningSum() != 0 && s.door.Version() >= version.V8 {
+			coder.After(from.Number, messages[:at.repeated])
+		}
+		coded, after := coder.Code(nil, 0, at.Mark, messages[at.repeated:])
 		status, err := s.door.Publish(ctx, keyOf(ctx), coded)
 		switch {
 		case err != nil || status == wire.Stored:

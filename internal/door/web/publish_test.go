@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // forgetfulInbox plays a door and the inbox behind it.
@@ -28,6 +29,8 @@ func (f *forgetfulInbox) Call(_ context.Context, _ *pb.Key, r *pb.Request) (*pb.
 	}
 	return &pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Birth: f.forgotten + 1, Next: f.stored[id] + 1, Epoch: f.epoch}}}, nil
 }
+
+func (*forgetfulInbox) Version() uint8 { return version.Newest }
 
 func (f *forgetfulInbox) Publish(_ context.Context, _ *pb.Key, item []byte) (wire.Status, error) {
 	var a wire.Append

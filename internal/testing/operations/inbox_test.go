@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
@@ -132,17 +131,31 @@ func TestADoorConfirmsOnlyRepeatsThatItHasCompared(t *testing.T) {
 	publish(23, "g", "", `"next":"24"`, `"repeated":0`)
 }
 
-func TestKnownBugARetryWithoutAMarkIsRefusedIfItBeganWithRepeats(t *testing.T) {
+func TestACallWithoutAMarkCanBeSentAgainThoughItBeganWithRepeats(t *testing.T) {
 	c := start(t, local.Config{Servers: 1})
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
-	publish := func(number, count int, want ...string) string {
-		events, _ := json.Marshal(bytes.Split(bytes.Repeat([]byte("x"), count), nil))
-		return c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": "log", "number": %d, "events": %s}`, number, events), want...)
+	publish := func(producer string, number int, text string, want ...string) {
+		events, _ := json.Marshal(bytes.Split([]byte(text), nil))
+		c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": %q, "number": %d, "events": %s}`, producer, number, events), want...)
 	}
-	publish(1, 20, `"next":"21"`)
-	publish(21, 5, `"next":"26"`)
-	publish(21, 10, `"next":"31"`, `"repeated":5`)
-	knownbug.Expect(t, strings.Contains(publish(21, 10), "go on from 31"), "the last call gets a conflict when it is sent again")
+	publish("log", 1, strings.Repeat("x", 20), `"next":"21"`)
+	publish("log", 21, "abcde", `"next":"26"`)
+	for _, call := range []struct {
+		number int
+		text   string
+	}{{21, "abcdefghij"}, {21, "abcdefghijkl"}, {20, "xabcdefghijklm"}, {33, "mno"}} {
+		next := fmt.Sprintf(`"next":"%d"`, call.number+len(call.text))
+		publish("log", call.number, call.text, next)
+		publish("log", call.number, call.text, next, fmt.Sprint(`"repeated":`, len(call.text)), `"uncompared":false`)
+		for i := range call.text {
+			publish("log", call.number, call.text[:i]+"?"+call.text[i+1:], "already published")
+		}
+	}
+	publish("short", 1, "abcdefgh", `"next":"9"`) // its opening covers any start
+	for range 2 {
+		publish("short", 4, "defgh"+strings.Repeat("y", 20), `"next":"29"`, `"uncompared":false`)
+	}
+	check(t, contains(succeeds(t, c.command("read", "in/0", "--from", "33")), "m\nn\no\na\n"))
 }
 
 func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {
