@@ -250,15 +250,16 @@ func TestATrimAndASeekThatRaceStopNoGroup(t *testing.T) {
 
 func TestATrimStopsNoGroupThatWasCreatedWhileItWasOnItsWay(t *testing.T) {
 	tellOfShop(t, func(ctx context.Context, s *shop) {
-		for round := range 20 {
+		for round := range 40 {
 			name := fmt.Sprint("raced", round)
 			s.fill(name+"/a", 10)
 			trimmed := make(chan error)
 			go func() {
+				s.sleep(2 * time.Millisecond)
 				_, err := s.admin.Trim(ctx, name+"/a", 6)
 				trimmed <- err
 			}()
-			s.sleep(time.Duration(round) * 500 * time.Microsecond)
+			s.sleep(time.Duration(round) * 100 * time.Microsecond)
 			s.must(s.admin.PutGroup(ctx, driftproof.Group{Name: name + "-group", Prefix: name + "/", Shares: 1, RebalanceDelay: time.Millisecond}), "creating a group")
 			if err := <-trimmed; err != nil {
 				s.refuses("the trim", err, name+"-group")
