@@ -32,6 +32,9 @@ func (r *Reader) ScratchBytes() int64 {
 
 func (w *writer) addKey(k subjectKey) {
 	s := &w.sorter
+	if len(s.keys) == cap(s.keys) { // append grows in small steps, which leave four times the keys as garbage
+		s.keys = slices.Grow(s.keys, len(s.keys))
+	}
 	if s.count, s.keys = s.count+1, append(s.keys, k); len(s.keys) < keysAtOnce || w.makeScratch == nil || w.err != nil {
 		return
 	}
