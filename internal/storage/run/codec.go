@@ -54,7 +54,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// compress returns a block, in buf if it fits.
+// A packer returns a block, in buf if it fits.
+type packer func(buf, raw []byte, codec byte) []byte
+
+// compressTightly is a slow packer, for zstd only.
+func compressTightly(buf, raw []byte, codec byte) []byte {
+	return appendFrames(append(buf[:0], codec), raw, newZstdEncoder(zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithAllLitEntropyCompression(true)))
+}
+
+// compress is the usual packer.
 func compress(buf, raw []byte, codec byte) []byte {
 	buf = append(buf[:0], codec)
 	if !isQuick(codec) {

@@ -41,8 +41,8 @@ func wantsColumn(payloads []byte, subjects []cut) bool {
 	return len(subjects) >= fewestInColumn && !bytes.Contains(payloads[subjects[0].to:subjects[1].from], payloads[subjects[0].from:subjects[0].to])
 }
 
-// compressApart is compress for a block with a column.
-func compressApart(buf, raw []byte, subjects []cut, codec byte) []byte {
+// compressApart is pack for a block with a column.
+func compressApart(buf, raw []byte, subjects []cut, codec byte, pack packer) []byte {
 	c := columnCoders.Get().(*columnCoder)
 	defer columnCoders.Put(c)
 	headBytes, n := binary.Uvarint(raw)
@@ -60,7 +60,7 @@ func compressApart(buf, raw []byte, subjects []cut, codec byte) []byte {
 	}
 	c.rest, c.packed = append(c.rest, payloads[at:]...), c.zstd.EncodeAll(c.column, c.packed[:0])
 	buf = append(binary.AppendUvarint(append(buf[:0], codec|withColumn), uint64(len(c.packed))), c.packed...)
-	c.packed = compress(c.packed, c.rest, codec)
+	c.packed = pack(c.packed, c.rest, codec)
 	return append(buf, c.packed[1:]...)
 }
 

@@ -33,12 +33,16 @@ type endedGroup struct {
 
 var endedGroups = sync.Pool{New: func() any { return new(endedGroup) }}
 
-func (g *endedGroup) compress(pacer *priority.Pacer) {
+func (g *endedGroup) pack(codec byte, with packer) {
 	if len(g.subjects) > 0 {
-		g.packed = compressApart(g.packed, g.raw, g.subjects, g.codec)
+		g.packed = compressApart(g.packed, g.raw, g.subjects, codec, with)
 	} else if len(g.raw) > 0 {
-		g.packed = compress(g.packed, g.raw, g.codec)
+		g.packed = with(g.packed, g.raw, codec)
 	}
+}
+
+func (g *endedGroup) compress(pacer *priority.Pacer) {
+	g.pack(g.codec, compress)
 	pacer.Worked(max(len(g.raw), len(g.packed), len(g.spans)*SpanWork))
 }
 

@@ -9,8 +9,6 @@ import (
 	"io"
 	"sort"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -177,8 +175,7 @@ func (p *Patch) replaceBlock(w *writer, c *FileCursor, kept *firsts) ([]byte, er
 	}
 	g := own.filled
 	if g.compress(w.pacer); len(g.packed) > int(c.group.size) {
-		tighter := newZstdEncoder(zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithAllLitEntropyCompression(true))
-		g.packed = appendFrames([]byte{codecOf(false, isFingerprinted(g.codec))}, g.raw, tighter)
+		g.pack(codecOf(false, isFingerprinted(g.codec)), compressTightly)
 	}
 	if len(g.packed) > int(c.group.size) {
 		return nil, noPatch("a block has grown")
