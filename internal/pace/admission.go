@@ -12,12 +12,13 @@ const (
 	// A renewal costs the nodes about as much as so many bytes of appends.
 	renewalBytes = 3 << 10
 	// With fewer renewals a second for each of a door's cores, the queue has another cause, such as a fleet that is starting.
-	// But if they wait for longest, then few are enough, since it is the leader that they fill.
-	renewalsForACore, fewRenewals, longest = 1500, 100, time.Second
+	// But if they wait for longest, then one core's are enough, since it is the leader that they fill.
+	renewalsForACore, longest = 1500, time.Second
 	// These are seconds since the last queue. Renewals go back to their usual rate well before workers are admitted again.
 	// So the door fills up at that rate, and the slower one remains as a reserve for the loss of another door.
 	slowerFor, closedFor, waryFor = 10, 20, 120
 	// A wary door admits one worker for so many renewals, so that it sees each one's load before it has taken too many.
+	// It admits one more for each renewal that it has to spare.
 	renewalsForAWorker = 20
 	// A worker that must wait asks again after this long at least, and at most. Together they ask once for each renewalsForAWorker.
 	leastWait, mostWait = 2 * time.Second, wire.LongestPostponement
@@ -42,6 +43,10 @@ type Admission struct {
 	// left counts down from waryFor.
 	left int
 	full bool
+	// These are its renewals in the latest second, on average, and when it closed.
+	latest, usual, carried float64
+	// spare is how far they have since fallen below half of that, while there is no queue. The workers that filled the cluster have then gone.
+	spare int
 	// These are for the present second: how many workers a wary door takes in all, and how many have asked.
 	room, asked int
 	wait        time.Duration
@@ -57,15 +62,21 @@ func (a *Admission) NewLeader() { a.quickest = 0 }
 // OnSecond takes the last one's load.
 func (a *Admission) OnSecond(l Load) {
 	if l.Quickest > 0 && (a.quickest == 0 || l.Quickest < a.quickest) {
-		a.quickest = l.Quickest
+		a.quickest = min(l.Quickest, Farthest)
 	}
 	queued, renewing := l.Quickest-a.quickest, uint64(l.Renewals)*renewalBytes
 	hasQueue, work := l.Pacing || queued > longQueue, float64(renewing+l.AppendBytes)
 	mostly := renewing >= l.AppendBytes
-	a.left, a.full = max(a.left-1, 0), mostly && hasQueue && float64(l.Renewals) >= renewalsForACore*l.Cores
+	renewals, many, least := float64(l.Renewals), renewalsForACore*l.Cores, renewalsForACore*min(l.Cores, 1)
+	a.latest, a.usual = renewals, a.usual+(renewals-a.usual)/usualSeconds
+	// The burst at the end of an outage is no fleet.
+	a.left, a.full = max(a.left-1, 0), mostly && hasQueue && min(renewals, 2*a.usual) >= many
 	// A full leader and a slow link look alike to one door. So that is no word for the others, which see a full leader themselves.
-	if a.full || mostly && queued > longest && l.Renewals >= fewRenewals {
+	if a.full || mostly && queued > longest && 2*a.usual >= least {
 		a.Close()
+	}
+	if a.spare = 0; !hasQueue {
+		a.spare = max(int(a.carried/2-max(renewals, a.usual)), 0)
 	}
 	if hasQueue {
 		a.queuedFor++
@@ -73,7 +84,7 @@ func (a *Admission) OnSecond(l Load) {
 	} else if a.queuedFor = max(min(a.queuedFor, usualSeconds)-1, 0); a.queuedFor == 0 {
 		a.calm += (work - a.calm) / usualSeconds
 	}
-	a.room = max(l.Renewals/renewalsForAWorker, 1)
+	a.room = max(int(max(renewals, least))/renewalsForAWorker, 1) + a.spare
 	a.wait, a.asked = min(max(a.wait*time.Duration(a.asked)/time.Duration(a.room), a.wait*7/8, leastWait), mostWait), 0
 }
 
@@ -81,7 +92,12 @@ func (a *Admission) OnSecond(l Load) {
 func (a *Admission) Full() bool { return a.full }
 
 // Close follows the word that any door is full. One with few renewals would otherwise admit those that the others refuse.
-func (a *Admission) Close() { a.left = waryFor }
+func (a *Admission) Close() {
+	if a.left <= waryFor-closedFor { // late renewals are repeated, so the count is too high from now on
+		a.carried = max(a.usual, a.latest/2)
+	}
+	a.left, a.spare = waryFor, 0
+}
 
 // Overloaded reports whether the door's queue comes from load. One that comes from a slow leader does not go with more work done than before.
 func (a *Admission) Overloaded() bool {
@@ -89,10 +105,10 @@ func (a *Admission) Overloaded() bool {
 }
 
 // Slower reports whether renewals should come as seldom as is safe.
-func (a *Admission) Slower() bool { return a.left > waryFor-slowerFor }
+func (a *Admission) Slower() bool { return a.left > waryFor-slowerFor && a.spare == 0 }
 
 // Closed reports whether all new workers wait.
-func (a *Admission) Closed() bool { return a.left > waryFor-closedFor }
+func (a *Admission) Closed() bool { return a.left > waryFor-closedFor && a.spare == 0 }
 
 // Admit returns how long a new worker must wait before it asks again, or 0.
 func (a *Admission) Admit() time.Duration {

@@ -28,7 +28,7 @@ func TestWorkersWaitOnlyForAQueueThatRenewalsMake(t *testing.T) {
 		"an outage, in which none is due": {Load{Cores: 1, Renewals: 5000}, false},
 	} {
 		var a Admission
-		a.OnSecond(Load{Cores: c.Cores, Quickest: soon})
+		a.pass(usualSeconds, Load{Cores: c.Cores, Renewals: c.Renewals, Quickest: soon})
 		if a.OnSecond(c.Load); a.Admit() > 0 != c.waits || a.Slower() != c.waits {
 			t.Errorf("with %s, a worker waits for %v", name, a.Admit())
 		}
@@ -39,6 +39,7 @@ func TestADoorReopensSlowlyAndItsWaitingWorkersAskSeldom(t *testing.T) {
 	const renewals, waiting = 2000, 2500
 	var a Admission
 	full, calm := Load{Cores: 1, Renewals: renewals, Quickest: soon, Pacing: true}, Load{Cores: 1, Renewals: renewals, Quickest: soon}
+	a.pass(3*usualSeconds, calm)
 	asksAt := map[int]int{0: waiting}
 	second := func(now int, l Load) (asked, admitted int) {
 		a.OnSecond(l)
@@ -89,11 +90,83 @@ func TestAQueueIsPutDownToLoadOnlyIfMoreWorkIsDone(t *testing.T) {
 }
 
 func TestADoorWhoseFewRenewalsAreLateClosesNoOther(t *testing.T) {
-	for renewals, full := range map[int]bool{120: false, 5000: true} {
+	for renewals, full := range map[int]bool{1200: false, 5000: true} {
 		var a Admission
-		a.OnSecond(Load{Cores: 2, Quickest: soon})
+		a.pass(usualSeconds, Load{Cores: 2, Renewals: renewals, Quickest: soon})
 		if a.OnSecond(Load{Cores: 2, Renewals: renewals, Quickest: 1500 * time.Millisecond}); !a.Closed() || a.Full() != full {
 			t.Errorf("with %d late renewals a door is closed: %v, and says that it is full: %v", renewals, a.Closed(), a.Full())
 		}
+	}
+}
+
+// admits returns how many of so many workers that ask in this second are admitted.
+func (a *Admission) admits(workers int) (admitted int) {
+	for range workers {
+		if a.Admit() == 0 {
+			admitted++
+		}
+	}
+	return admitted
+}
+
+func TestADoorOpensOnceItsFleetHasGoneAndNotWhileItOnlyRenewsLessOften(t *testing.T) {
+	const fleet = 6000
+	for name, closeIt := range map[string]func(*Admission){
+		"its own queue":  func(a *Admission) { a.pass(5, Load{Cores: 1, Renewals: 2 * fleet, Quickest: time.Second}) },
+		"another's word": (*Admission).Close,
+	} {
+		var a Admission
+		a.pass(60, Load{Cores: 1, Renewals: fleet, Quickest: soon})
+		closeIt(&a)
+		kept := a
+		for second, renewals := range []int{0, fleet / 2, fleet * 3 / 4, fleet * 3 / 4, 0, fleet * 3 / 4, fleet * 3 / 4, fleet * 3 / 4} {
+			if kept.OnSecond(Load{Cores: 1, Renewals: renewals, Quickest: soon}); !kept.Closed() {
+				t.Errorf("%d s after %s, a door with its whole fleet is open", second, name)
+			}
+		}
+		admitted := 0
+		for range 15 {
+			a.OnSecond(Load{Cores: 1})
+			admitted += a.admits(fleet)
+		}
+		if a.Closed() || a.Slower() || admitted < fleet/2 {
+			t.Errorf("after %s, a door whose fleet has been gone for 15 s has admitted %d", name, admitted)
+		}
+	}
+}
+
+func TestAFaultDoesNotCloseTheDoorsOfASmallFleet(t *testing.T) {
+	var a Admission
+	a.pass(60, Load{Cores: 1, Renewals: 30, Quickest: soon})
+	a.pass(6, Load{Cores: 1, Renewals: 640, Quickest: 2 * time.Second})
+	if a.Closed() {
+		t.Error("a slow link has closed the door")
+	}
+
+	a = Admission{}
+	a.pass(60, Load{Cores: 2, Renewals: 360, Quickest: soon})
+	a.pass(20, Load{Cores: 2})
+	if a.pass(2, Load{Cores: 2, Renewals: 3600, Quickest: 500 * time.Millisecond}); a.Full() || a.Closed() {
+		t.Error("the renewals at the end of a cut have closed the door")
+	}
+}
+
+func TestADoorWithNoWorkersKeepsToAnothersWordAndThenAdmitsMoreThanOneASecond(t *testing.T) {
+	var a Admission
+	a.Close()
+	if a.pass(closedFor-1, Load{Cores: 1}); a.admits(1000) > 0 {
+		t.Error("it admits those that a full door refuses")
+	}
+	if a.OnSecond(Load{Cores: 1}); a.admits(1000) != renewalsForACore/renewalsForAWorker {
+		t.Error("it does not admit as many as the least door that can be full")
+	}
+}
+
+func TestAQueueThatOutlastsAnElectionStillClosesTheDoor(t *testing.T) {
+	var a Admission
+	a.pass(60, Load{Cores: 1, Renewals: 5000, Quickest: soon})
+	a.NewLeader()
+	if a.OnSecond(Load{Cores: 1, Renewals: 5000, Quickest: time.Second}); !a.Full() {
+		t.Error("a second's wait passes for the new leader's distance")
 	}
 }

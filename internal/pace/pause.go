@@ -14,6 +14,8 @@ const (
 	Crowd = 256
 	// These are the queues that a door bears: on the way from its clients, and behind it.
 	shortQueue, longQueue = 20 * time.Millisecond, 200 * time.Millisecond
+	// Farthest bounds what is taken for distance. Even the quickest answer may have met a queue, as after an election.
+	Farthest = 400 * time.Millisecond
 	// The way from the clients is judged after each interval that has leastTrips reports.
 	interval, leastTrips = 50 * time.Millisecond, 8
 	// Each interval in a row with no queue takes one more part in narrowing of its length off the pause.
@@ -113,8 +115,10 @@ func (a *ahead) lowerQuartile() time.Duration {
 }
 
 func (a *ahead) follow(trip, passed time.Duration) {
-	if !a.knowsDistance || trip < a.distance || a.pause == wire.LongestPause { // what outlasts the longest pause is no queue
+	if !a.knowsDistance || trip < a.distance {
 		a.distance, a.knowsDistance = trip, true
+	} else if a.pause == wire.LongestPause { // what outlasts the longest pause may be a longer route
+		a.distance = max(a.distance, min(trip, Farthest))
 	}
 	queued := trip - a.distance
 	cycle := a.pause + trip + interval // a pause has its whole effect after this long
@@ -140,7 +144,7 @@ type behind struct {
 
 func (b *behind) note(held time.Duration, now clock.Instant) {
 	if b.quickest == 0 || held < b.quickest {
-		b.quickest = max(held, 1)
+		b.quickest = min(max(held, 1), Farthest)
 	}
 	if now.Sub(b.from) > longQueue {
 		b.least, b.from = [2]time.Duration{held, b.least[0]}, now

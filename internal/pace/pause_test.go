@@ -93,3 +93,18 @@ func TestANewLeadersDistanceIsNoQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestALongQueueIsNeverTakenForDistance(t *testing.T) {
+	if s := live(Crowd, trips(time.Second, ms), trips(20*time.Second, 800*ms)); s.Pause() != wire.LongestPause {
+		t.Errorf("behind a lasting queue on the way, the pause has fallen to %v", s.Pause())
+	}
+	s := live(Crowd, trips(time.Second, ms))
+	s.NewLeader()
+	for range 1000 {
+		s.now = s.now.Add(ms)
+		s.Answered(time.Second, Crowd, s.now)
+	}
+	if s.Pause() == 0 {
+		t.Error("a queue that outlasts an election causes no pause")
+	}
+}
