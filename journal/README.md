@@ -220,7 +220,8 @@ The last column marks each entry whose design has been replaced since.
 | [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | The window, by [the-door-sets-the-pace](the-door-sets-the-pace.md) |
 | [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | By [the-door-sets-the-pace](the-door-sets-the-pace.md) |
 | [draining-a-backlog](draining-a-backlog.md) | Pacing that ends with its cause, and a crowd that stays at a door which is only full | The pacing, by [the-door-sets-the-pace](the-door-sets-the-pace.md) |
-| [the-door-sets-the-pace](the-door-sets-the-pace.md) | A credit and a pause in every answer, in place of the client's own rules | |
+| [the-door-sets-the-pace](the-door-sets-the-pace.md) | A credit and a pause in every answer, in place of the client's own rules | In part, by [own-link](own-link.md) |
+| [own-link](own-link.md) | A client's own pause for a link that its door cannot see, and bounds on guessed distances | |
 | [hot-shard-in-a-surge](hot-shard-in-a-surge.md) | Why the hot shard starved behind a crowd, and keeps its share now | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [placement](placement.md) | Zones' names, checked placement, the leader's home, and catching up at a distance | |

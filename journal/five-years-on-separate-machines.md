@@ -59,7 +59,7 @@ A client in a crowd with slow answers sends five packets with a renewal in a lea
 - **Wrong: the crowd stays on datagrams, since its losses are put down to a full door.** The third column counts every loss against the path, and gained nothing.
 - **Likely: nothing slows these clients any more.** In 0.6.0 each paced itself by its own delays and losses. Now [the door sets the pace](the-door-sets-the-pace.md), from the lower quartile of its clients' trips, so a queue before a fifth of them goes unseen. We have this from the code, and did not try a cure.
 
-It is a [known issue](../README.md#known-issues). The next limit is the group, which read about 1.4 million a second, and fell 23 to 27 s behind at p99 in both releases.
+[It has since been fixed](own-link.md), but not run again at this size. The next limit is the group, which read about 1.4 million a second, and fell 23 to 27 s behind at p99 in both releases.
 
 ## The gaps to the target
 

@@ -98,6 +98,11 @@ func defineFlags() {
 	option("lease", "the lease time", time.ParseDuration, func(c *stormsim.Config, d time.Duration) { c.Lease = d })
 	option("without-udp", "the share of workers whose datagrams are blocked", parseFloat, func(c *stormsim.Config, f float64) { c.WithoutUDP = f })
 	option("skew", "how uneven the traffic is: at 1, a hundredth of the shards has a tenth", parseFloat, func(c *stormsim.Config, f float64) { c.Skew = f })
+	option("link-workers", "the share of workers behind the thin link", parseFloat, func(c *stormsim.Config, f float64) { c.ThinLink.Workers = f })
+	option("link-packets", "how many packets it carries in a second", strconv.Atoi, func(c *stormsim.Config, n int) { c.ThinLink.Packets = n })
+	option("link-queue", "the longest that one waits there", time.ParseDuration, func(c *stormsim.Config, d time.Duration) { c.ThinLink.Queue = d })
+	option("link-delay", "the time to cross it", time.ParseDuration, func(c *stormsim.Config, d time.Duration) { c.ThinLink.Delay = d })
+	option("link-loss", "the share of packets that it loses at any load", parseFloat, func(c *stormsim.Config, f float64) { c.ThinLink.Loss = f })
 	option("fault", "one more fault, as in kill-gateway@5, pause-gateway@5+7s, kill-leader@5, pause-leader@5+2s, kill-workers@5 or pause-workers@5+15s", parseFault,
 		func(c *stormsim.Config, f stormsim.Fault) {
 			c.Faults = append(c.Faults[:len(c.Faults):len(c.Faults)], f)

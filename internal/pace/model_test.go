@@ -78,7 +78,7 @@ func (p *packet) land(now clock.Instant) {
 	c.Granted(wire.Credit{Bytes: p.terms.Credit, Pause: p.terms.Pause}, now)
 	c.Held(p.held)
 	for _, b := range p.batches {
-		c.Answered(now.Sub(b.sentAt))
+		c.Answered(now.Sub(b.sentAt), now)
 		c.Landed(b.cost, now)
 		c.pending -= b.cost
 	}

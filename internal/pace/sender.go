@@ -32,6 +32,7 @@ type Sender struct {
 	slow bool
 	// These are the quickest answer to an append at this door, or 0, and that to a renewal.
 	quickest, distance time.Duration
+	link               link
 }
 
 // Welcomed takes the first credit that a door's Welcome names.
@@ -41,7 +42,13 @@ func (s *Sender) Welcomed(first int) { s.first = first }
 func (s *Sender) Measured(distance time.Duration) { s.distance = distance }
 
 // Moved follows a change of door. The credit stays until the new one answers, so that a fleet's backlog does not arrive there at once.
-func (s *Sender) Moved() { s.resumeAt, s.trip, s.quickest = 0, 0, 0 }
+func (s *Sender) Moved() {
+	s.resumeAt, s.trip, s.quickest = 0, 0, 0
+	s.Rerouted()
+}
+
+// Rerouted says that the appends may take another way from now on. The client's own pause stays, since its link does.
+func (s *Sender) Rerouted() { s.link.distance, s.link.queued = 0, 0 }
 
 // Granted takes a Credit frame.
 func (s *Sender) Granted(c wire.Credit, now clock.Instant) {
@@ -52,11 +59,45 @@ func (s *Sender) Granted(c wire.Credit, now clock.Instant) {
 func (s *Sender) Held(held time.Duration) { s.held = held }
 
 // Answered takes the time from sending a batch until its answer, unless that was a refusal.
-func (s *Sender) Answered(took time.Duration) {
+func (s *Sender) Answered(took time.Duration, now clock.Instant) {
 	if s.quickest == 0 || took < s.quickest {
 		s.quickest = max(took, 1)
 	}
 	s.trip, s.slow = wire.TripFor(took-s.held), took >= slowAnswer
+	if s.held > 0 {
+		s.link.answered(max(took-s.held, 1), now.Add(-took), now)
+	}
+	s.keepOwnPause(now)
+}
+
+// Lost takes a datagram that was sent at that time, and has not reached the door or has lost its answer.
+func (s *Sender) Lost(sentAt, now clock.Instant) {
+	s.link.lost(sentAt, now)
+	s.keepOwnPause(now)
+}
+
+// keepOwnPause is only for the small packets of a crowd, whose door says how long it held them. TCP can slow fewer or larger senders.
+func (s *Sender) keepOwnPause(now clock.Instant) {
+	if s.held == 0 || s.credit >= hot {
+		s.link.pause = 0
+	} else if s.link.pause > 0 {
+		s.resumeAt = max(s.resumeAt, now.Add(s.link.pause))
+	}
+}
+
+// FillsItsLink reports whether the client pauses long for a queue or for losses that its door does not see. A short pause
+// may come from a full door whose own word is late.
+func (s *Sender) FillsItsLink(now clock.Instant) bool {
+	s.expire(now)
+	return s.link.pause >= longQueue && !s.paused
+}
+
+// QueuePause returns the client's own pause if its latest trip met a queue that its door does not see, and otherwise 0.
+func (s *Sender) QueuePause() time.Duration {
+	if s.paused || s.link.queued <= shortQueue/2 {
+		return 0
+	}
+	return s.link.pause
 }
 
 // Refused follows an answer that turns a batch back.
@@ -82,7 +123,7 @@ func (s *Sender) MaySend(now clock.Instant) (may bool, at clock.Instant) {
 	case s.inFlight == 0:
 		return true, 0
 	}
-	return s.inFlight < s.credit && (now == s.sentAt || !s.paused && !s.isOverdue(now)), 0
+	return s.inFlight < s.credit && (now == s.sentAt || !s.isPaused() && !s.isOverdue(now)), 0
 }
 
 // isOverdue makes appends gather until the next answer. A door's word comes too late for a sudden overload, and a failed door has none.
@@ -96,7 +137,7 @@ func (s *Sender) expire(now clock.Instant) {
 	if first := cmp.Or(s.first, mostFirst); !s.granted {
 		s.credit = first
 	} else if s.inFlight == 0 && now.Sub(max(s.movedAt, s.resumeAt)) >= horizon {
-		s.credit, s.granted, s.paused, s.slow, s.trip = first, false, false, false, 0
+		s.credit, s.granted, s.paused, s.slow, s.trip, s.link.pause = first, false, false, false, 0, 0
 	}
 }
 
@@ -107,7 +148,7 @@ func (s *Sender) Room(now clock.Instant) (most, backlog int) {
 	// Even the quickest answer may have met a queue, so only the credit, which follows what was stored, can make the buffer grow.
 	most = min(Buffer+int(bufferRate*(s.quickest+s.held/4).Seconds()), max(Buffer, 2*s.credit), wire.MaxCredit)
 	switch {
-	case s.paused, s.isOverdue(now) && s.first != 0 && s.first < mostFirst:
+	case s.isPaused(), s.isOverdue(now) && s.first != 0 && s.first < mostFirst:
 		return most, min(s.credit, most)
 	case s.slow: // one flight is on its way meanwhile
 		return most, min(2*s.credit, most)
@@ -118,5 +159,5 @@ func (s *Sender) Room(now clock.Instant) (most, backlog int) {
 // InFlight returns the cost of the batches that await an answer.
 func (s *Sender) InFlight() int { return s.inFlight }
 
-// Paused reports whether the door's latest answer had a pause.
-func (s *Sender) Paused() bool { return s.paused }
+// isPaused reports whether a pause has followed the latest answer, be it the door's or the client's own.
+func (s *Sender) isPaused() bool { return s.paused || s.link.pause > 0 }

@@ -47,10 +47,13 @@ func TestTheSenderKeepsToItsRecordedCases(t *testing.T) {
 		case "held":
 			s.Held(first)
 		case "answer":
-			s.Answered(second)
+			s.Answered(second, now)
 			s.Landed(n[0], now)
 		case "refusal":
 			s.Refused(now)
+			s.Landed(n[0], now)
+		case "lost":
+			s.Lost(now.Add(-second), now)
 			s.Landed(n[0], now)
 		case "drop":
 			s.Landed(n[0], now)

@@ -179,6 +179,8 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 **The wrong signal was watched**
 
+- [Workers that filled their own link waited for seconds, and lost leases](workers-that-fill-their-own-link-lose-leases.md)
+- [An idle cluster admitted one worker a second for two minutes](idle-cluster-admits-one-worker-a-second.md)
 - [Appends waited at a failed gateway that no probe reached](appends-wait-at-a-failed-gateway-that-no-probe-reaches.md)
 - [Bad UDP held appends for seconds beside a sound connection](bad-udp-holds-appends-for-seconds.md)
 - [A busy set had its doors called blocked, and clients moved in circles](busy-set-makes-doors-blocked-and-clients-circle.md)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -73,7 +74,7 @@ type watch struct {
 // Connected says that a new connection has replaced the last.
 func (c *Chooser) Connected() {
 	c.Disconnected()
-	c.connected, c.watch.progressAt, c.delay.distance = true, c.now, min(c.delay.distance+fartherDoor, farthest)
+	c.connected, c.watch.progressAt, c.delay.distance = true, c.now, min(c.delay.distance+fartherDoor, pace.Farthest)
 	if p := &c.path; p.open {
 		p.ended, c.opening.backoffUntil = false, min(c.opening.backoffUntil, c.now)
 	}

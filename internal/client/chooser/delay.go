@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pace"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -14,8 +15,7 @@ const (
 	// Quicker answers wear the estimate down to a third in about this long.
 	delayFades = 500 * time.Millisecond
 	// The quickest answer is taken for the distance. That may grow by so much with each renewal, and with each new connection.
-	// Beyond farthest, any delay is a queue.
-	creep, fartherDoor, farthest = 16 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond
+	creep, fartherDoor = 16 * time.Millisecond, 100 * time.Millisecond
 )
 
 // An estimate jumps up to any slower sample. Only quicker samples wear it down, and never time alone.
@@ -91,7 +91,7 @@ func (c *Chooser) IsIgnored() bool {
 func (c *Chooser) Answered(sentAt clock.Instant) {
 	d, took := &c.delay, c.now.Sub(sentAt)
 	if d.starved = false; took < d.distance || !d.measured {
-		d.distance, d.measured = min(took, farthest), true
+		d.distance, d.measured = min(took, pace.Farthest), true
 	}
 	if c.earn(sentAt); sentAt < d.outageAt {
 		return
@@ -104,7 +104,7 @@ func (c *Chooser) Answered(sentAt clock.Instant) {
 
 // Renewed is Answered for a renewal.
 func (c *Chooser) Renewed(sentAt clock.Instant) {
-	c.delay.distance = min(c.delay.distance+creep, farthest)
+	c.delay.distance = min(c.delay.distance+creep, pace.Farthest)
 	c.Answered(sentAt)
 }
 
@@ -112,6 +112,16 @@ func (c *Chooser) Renewed(sentAt clock.Instant) {
 func (c *Chooser) LateTimer(by time.Duration) {
 	c.delay.atLeast(2*min(by, longestDelay), c.now)
 	c.delay.starved = c.delay.starved || by >= promptly
+}
+
+// Queued says that the client pauses so long for a queue on its own way, or 0. Packets are then lost to load, and no other way
+// or door would be better, so the pause counts as a slow answer.
+func (c *Chooser) Queued(pause time.Duration) {
+	if pause > 0 {
+		c.delay.atLeast(2*pause, c.now)
+		c.allowance.prompt = false
+		c.pay(packetCost)
+	}
 }
 
 // Delay returns how long answers have lately taken at most.

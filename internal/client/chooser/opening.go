@@ -208,6 +208,9 @@ func (c *Chooser) DatagramsFailed() bool { return c.opening.failed }
 func (c *Chooser) PathsSuffice() bool {
 	p, o := &c.path, &c.opening
 	found := o.tries <= quickTries || c.inCrowd && c.now.Sub(o.heardAt) < c.Stretch(stuckAfter)
+	if (!c.connected || c.Door() == Silent) && o.packetAt < o.heardAt { // no door has answered this search, and perhaps only the last one took datagrams
+		found = found && c.now.Sub(o.heardAt) < c.Stretch(3*trickle/2)
+	}
 	if p.open && !p.silent && !p.ended { // datagrams may still reach only doors that are of no use
 		found = o.tries <= 2*quickTries || !c.IsExpiring() || c.delay.is >= trickle
 	}

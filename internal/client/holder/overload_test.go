@@ -91,10 +91,53 @@ func TestKnownBugAnAnsweredRenewalPutsOffTheProbeForALostAppend(t *testing.T) {
 	knownbug.Expect(t, probedAfter(true) > probedAfter(false), "the answer to a renewal begins the wait for a lost append's probe anew")
 }
 
+// answerAfter has a crowded door answer an append at once, which the way there and back has held up for so long.
+func (h *pathHarness) answerAfter(l *Lease, trip, pause time.Duration) {
+	sent := h.sendOnPath(l)
+	h.want("a datagram", len(sent) == 1)
+	h.passAnswering(trip, func() { h.tell(sent) })
+	h.pause(pause, 4096)
+	h.want("the frame", h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, time.Microsecond)) == nil)
+	h.tell(nil, sent...)
+}
+
+func TestACrowdsLostDatagramWaitsEverLongerToGoAgain(t *testing.T) {
+	h, l := overloadedCrowd(t)
+	h.answerAfter(l, time.Second, 0)
+	h.sendOnPath(l)
+	for _, pause := range []time.Duration{40, 80, 160, 320, 500} {
+		h.pass(2 * overtakenFor)
+		h.tell(nil)
+		waited := time.Duration(0)
+		for ; len(h.datagrams()) == 0 && waited < 1000; waited++ {
+			h.pass(time.Millisecond)
+		}
+		h.want("the wait in milliseconds", pause <= waited && waited <= pause+overtakenFor/time.Millisecond, pause, waited)
+	}
+}
+
 // Workers that fill their own link lose about three packets in ten there, while their door has room and so gives them credit.
-func TestKnownBugACrowdOnAFullLinkTriesTooFewRenewals(t *testing.T) {
+func TestACrowdTriesMoreRenewalsOnAFullLinkButNotAtAFullDoor(t *testing.T) {
 	const loss, fleet = 0.3, 100_000
-	h, _ := overloadedCrowd(t)
+	packets := renewalsInALease(t, 0)
+	if fleet*math.Pow(loss, float64(packets)) > 1 {
+		t.Errorf("with %d packets in a lease time, some workers of a fleet lose them all", packets)
+	}
+	if packets = renewalsInALease(t, time.Millisecond); packets > 6 {
+		t.Errorf("a door that gives pauses gets %d packets in a lease time", packets)
+	}
+}
+
+// renewalsInALease counts the packets of a client whose way to its door has become slow, and then lets nothing through.
+func renewalsInALease(t *testing.T, doorsPause time.Duration) int {
+	h, l := withPath(t)
+	h.core.doors.SetCrowd(true)
+	h.answerAfter(l, time.Millisecond, 0)
+	for range 4 {
+		h.answerAfter(l, 250*time.Millisecond, doorsPause)
+		h.pass(320 * time.Millisecond)
+	}
+	h.send(l, 1)
 	copies := 0
 	h.core.UseDatagrams(func(*pb.RenewRequest, int) { copies++ })
 	renewal := h.nextRenewal()
@@ -103,6 +146,5 @@ func TestKnownBugACrowdOnAFullLinkTriesTooFewRenewals(t *testing.T) {
 	for range testLease / time.Millisecond {
 		h.pass(time.Millisecond)
 	}
-	packets := copies + len(takeAll(h.harness, (*pb.Request).GetRenew))
-	knownbug.Expect(t, fleet*math.Pow(loss, float64(packets)) > 1, "some workers of a fleet lose every renewal of a lease time")
+	return copies + len(takeAll(h.harness, (*pb.Request).GetRenew))
 }

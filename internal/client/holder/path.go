@@ -40,9 +40,7 @@ type path struct {
 	crowdedOut, stranded bool
 	inFlight             wire.WindowSlots
 	bytes                int
-	// limit bounds the appends in flight. A loss halves it, and each limit's worth of answers adds one.
-	limit     float32
-	busyUntil clock.Instant
+	busyUntil            clock.Instant
 	// From rideFrom on, an append takes the rider's next renewal along.
 	rider    *Session // or nil
 	rideFrom clock.Instant
@@ -64,7 +62,11 @@ func (c *Core) UsePaths(host Paths) {
 // PathOpened says that a new path has replaced the last, and whether it leads to the connection's door.
 func (c *Core) PathOpened(own bool) {
 	c.doors.PathOpened(own)
-	c.path.limit = wire.LastWindowSlot
+	for _, f := range c.window.flows {
+		if !own {
+			f.pace.Rerouted()
+		}
+	}
 	moved := !c.doors.ConnectionWorks()
 	for _, s := range c.sessions { // a renewal also tells the new door where the session's notices go
 		if dropped := s.dropRenewals(sentBy(byPath)); (dropped || s.route.tries > 1 || moved && !c.hasManySessions()) && !s.isStranded() {
@@ -111,12 +113,12 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 	size, onPath := len(w.batches[l.unsent].item), l.inFlight > 0 && l.onPath
 	hasChoice := c.doors.ConnectionWorks()
 	if size <= pathWindow && (onPath || l.inFlight == 0) && (c.now >= p.busyUntil || !hasChoice) && c.doors.UsePath() {
-		room := int(p.limit) - bits.OnesCount32(uint32(p.inFlight))
+		room := wire.LastWindowSlot - bits.OnesCount32(uint32(p.inFlight))
 		switch {
 		case f.pending > pathWindow && hasChoice: // a backlog goes in few packets, and is not begun here
 		case room > 0 && p.bytes+size <= pathWindow && (p.inFlight == 0 || !c.doors.PathInDoubt()):
 			return byPath
-		case !hasChoice || c.doors.PathInDoubt() || p.limit < wire.LastWindowSlot && f.pending < pathWindow:
+		case !hasChoice || c.doors.PathInDoubt():
 			if p.crowdedOut = true; f.pending > 2*pathWindow {
 				p.busyUntil = c.now.Add(busyFor)
 			}

@@ -158,13 +158,14 @@ func (h *pathHarness) storeOnConnection(appends int) {
 	h.passAnswering(busyFor, func() {})
 }
 
-func TestLossHalvesWhatIsInFlightAndThenEndsThePath(t *testing.T) {
+func TestLossesSendAppendsToTheConnectionAndThenEndThePath(t *testing.T) {
 	h, l := withPath(t)
 	h.send(l, 20)
-	h.want("the appends in flight", h.lose() == 20 && h.lose() == 15)
+	h.want("the first loss", h.lose() == 20)
+	h.want("the second", h.lose() == 20)
 	h.storeOnConnection(20)
 	h.send(l, 20)
-	h.want("fewer still", h.lose() == 7 && h.closes == 1 && !h.core.doors.DatagramsPass())
+	h.want("the third loss", h.lose() == 20 && h.closes == 1 && !h.core.doors.DatagramsPass())
 	h.storeOnConnection(20)
 	h.want("no new path yet", len(h.asked) == 0)
 	h.pass(firstPathBackoff / 2)
@@ -255,12 +256,12 @@ func TestAnAppendThatNeverPassesLeavesThePathThoughOthersDo(t *testing.T) {
 func TestALeaseThatWaitsForRoomGetsItThoughNoReplyComes(t *testing.T) {
 	h, l := withPath(t)
 	other := h.acquire("b")
-	h.core.path.limit = 1
-	h.send(l, 1)
+	h.core.Disconnected()
+	h.send(l, wire.LastWindowSlot)
 	h.send(other, 1)
-	h.want("only the first", len(h.datagrams()) == 1)
-	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxSpanning)}) == nil)
-	h.ack(wire.Stored, h.copies()...)
+	first := h.datagrams()
+	h.want("only the first lease's", len(first) == wire.LastWindowSlot)
+	h.ack(wire.Fenced, first[0])
 	h.pass(0)
 	sent := append(h.copies(), h.datagrams()...)
 	h.want("the other lease's", len(sent) == 1 && sent[0].Shard == other.ID, sent)

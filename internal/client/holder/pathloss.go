@@ -35,9 +35,6 @@ func (c *Core) PathReply(r datagram.Reply) {
 			c.doors.PathProbed(wire.ParseProbed(body), r.Highest >= p.loss.probe)
 		case wire.TypeReply:
 			c.replyOnPath(body)
-		case wire.TypeAcks:
-			p.limit = min(p.limit+float32(len(body)/wire.AckSize)/p.limit, wire.LastWindowSlot)
-			fallthrough
 		default:
 			_ = c.take(t, body, byPath) // what it cannot read is as good as lost
 		}
@@ -104,11 +101,13 @@ func (c *Core) resendLost() {
 		if c.now >= c.lostAt(slots) {
 			b := c.batchIn(slots)
 			b.losses++
+			f := c.window.flows[b.sentBy]
+			f.pace.Lost(b.sentAt, c.now)
+			c.doors.Queued(f.pace.QueuePause())
 			lost, losses = lost|b.slot.Bit(), max(losses, b.losses)
 		}
 	}
 	if lost != 0 {
-		p.limit = max(p.limit/2, 1)
 		if c.doors.PathLost(losses >= mostLosses) {
 			p.busyUntil, lost = c.now.Add(busyFor), p.inFlight
 		}

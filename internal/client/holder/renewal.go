@@ -67,9 +67,10 @@ func (s *Session) isLate() bool {
 
 func (c *Core) hasWorkingWay() bool { return c.doors.PathWorks() || c.doors.ConnectionWorks() }
 
-// isBehindOwnTraffic reports whether answers may be slow only for the client's own events or pages. Renewals cost next to nothing beside those.
+// isBehindOwnTraffic reports whether answers may be slow only for the client's own events or pages, or its own link. Renewals cost next to nothing beside those.
 func (c *Core) isBehindOwnTraffic() bool {
-	return c.outgoing() >= chooser.LargeFlight || c.doors.Receiving()
+	return c.outgoing() >= chooser.LargeFlight || c.doors.Receiving() ||
+		slices.ContainsFunc(c.window.flows, func(f *flow) bool { return f.pace.FillsItsLink(c.now) })
 }
 
 // ownWay prefers the path in a crowd, where it costs the door least, and otherwise the connection. Either stands in for the other.

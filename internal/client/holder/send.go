@@ -74,10 +74,11 @@ func (c *Core) Ack(ack wire.Ack) {
 	f, latest := w.flows[b.sentBy], slot == b.slot
 	if latest && b.inFlight && !ack.Status.IsPushBack() { // that skips the door's queue
 		took := c.now.Sub(b.sentAt)
-		if f.pace.Answered(took); b.slot == 0 { // a datagram overtakes the connection
+		if f.pace.Answered(took, c.now); b.slot == 0 { // a datagram overtakes the connection
 			f.passedUpTo = max(f.passedUpTo, b.sentAt)
 		}
 		c.doors.Answered(b.sentAt)
+		c.doors.Queued(f.pace.QueuePause())
 	}
 	switch ack.Status {
 	case wire.Stored:

@@ -57,7 +57,7 @@ func (c *goClient) takePass() {
 }
 
 func (c *goClient) post(to *door, p *packet) {
-	if p.ticket, p.via = c.ticket, c.via; c.hasUDP {
+	if p.ticket, p.via = c.ticket, c.via; c.hasUDP && (to.server == nil || !c.config.ServersWithoutUDP) {
 		to.post(p)
 	}
 }

@@ -70,6 +70,7 @@ func (c *goClient) open(addr string, why purpose, proceed func() bool, note func
 	}
 	raw.connect(func() {
 		if proceed() {
+			c.via.shakeHands()
 			raw.shakeHands()
 		} else {
 			fail(dial.ErrSilent)

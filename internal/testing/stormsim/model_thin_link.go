@@ -3,10 +3,10 @@ package stormsim
 import "time"
 
 // A model of a link that some workers share, and of TCP over it. Both directions take from the same capacity, as in a machine's
-// tunnel. A connection's opening is not modelled there, and its acknowledgements take room but are never lost.
+// tunnel. A connection's handshake and its acknowledgements take room there, but are never lost.
 const (
-	segmentSize, packetHead = 1400, 60
-	firstWindow             = 10
+	segmentSize, packetHead       = 1400, 60
+	firstWindow, handshakePackets = 10, 12
 	// With fewer segments behind it than fastRetransmit, a lost one is sent again only after leastTimeout.
 	fastRetransmit, leastTimeout = 3, 200 * time.Millisecond
 )
@@ -53,6 +53,12 @@ func (l *thinLink) take(bytes int, arrive func()) bool {
 	return true
 }
 
+func (l *thinLink) shakeHands() {
+	for i := 0; l != nil && i < handshakePackets; i++ {
+		l.after(time.Duration(i)*l.config.ThinLink.Queue, func() { l.take(segmentSize/2, func() {}) })
+	}
+}
+
 func timeFor(n, perSecond int) time.Duration {
 	if perSecond == 0 {
 		return 0
@@ -69,8 +75,9 @@ type tcpStream struct {
 	segments      fifo[*segment] // from the first that has not arrived
 	unacked       int            // segments
 	// The window doubles in each round trip until the first loss, which sets lostAt.
-	window float64
-	lostAt time.Duration
+	window    float64
+	lostAt    time.Duration
+	delaysAck bool
 }
 
 type write struct {
@@ -132,7 +139,9 @@ func (s *tcpStream) arrive(g *segment) {
 		}
 		s.pump()
 	}
-	if l := s.link; !l.take(0, acknowledge) {
+	// A segment that others follow shares its acknowledgement with the next.
+	if s.delaysAck = !s.delaysAck && s.segments.len() > 0; s.delaysAck || !s.link.take(0, acknowledge) {
+		l := s.link
 		l.after(l.config.ThinLink.Queue+l.config.ThinLink.Delay, acknowledge)
 	}
 }

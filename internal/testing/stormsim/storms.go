@@ -45,6 +45,9 @@ var Storms = []Storm{
 	{"no-udp", "a gateway is killed, and no worker has UDP", 6000, 1000, func(c *Config, _, _ int) {
 		c.WithoutUDP, c.Faults = 1, []Fault{{Second: 5, Kind: KillGateway}}
 	}},
+	{"last-udp-dies", "the only gateway is killed, and no datagram reaches a server", 2500, 4000, func(c *Config, _, _ int) {
+		c.Gateways, c.Cores, c.Skew, c.ServersWithoutUDP, c.Faults = 1, 3, 3, true, []Fault{{Second: 5, Kind: KillGateway}}
+	}},
 	{"cold-start", "the whole fleet starts at once, on three cores", 11_200, 0, func(c *Config, _, _ int) {
 		c.Cold, c.Cores, c.Steps[0].Seconds = true, 3, 180
 		c.StopIf = func(r *Report) bool { return r.UpAfter > 0 }
@@ -55,7 +58,7 @@ var Storms = []Storm{
 	{"full-link", "a fifth of the workers share a link that has room for a third of their packets", 16_000, 480_000, func(c *Config, workers, rate int) {
 		c.Cores, c.GatewayCores = 8, 32
 		c.ThinLink = ThinLink{Workers: 0.2, Packets: 2 * rate / 5 / 3, Queue: 50 * time.Millisecond}
-		c.Steps = []Step{{Seconds: 2, Workers: workers, Rate: rate / 6}, {Seconds: 15, Workers: workers, Rate: rate}, {Seconds: 5, Workers: workers, Rate: rate / 6}}
+		c.Steps = []Step{{Seconds: 2, Workers: workers, Rate: rate / 6}, {Seconds: 15, Workers: workers, Rate: rate}, {Seconds: 8, Workers: workers, Rate: rate / 6}}
 	}},
 	{"recall", "the workers fill a gateway's uplink of 40 Mbit/s, and a fifth more join their pool", 20, 20_000, func(c *Config, workers, rate int) {
 		c.Gateways, c.Cores, c.Uplink, c.Pool, c.EventSize = 1, 4, 5_000_000, 12*workers, 10_000

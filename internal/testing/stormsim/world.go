@@ -33,6 +33,8 @@ type Config struct {
 	Cold bool
 	// WithoutUDP is the share of the workers whose datagrams are blocked.
 	WithoutUDP float64
+	// ServersWithoutUDP blocks all datagrams to the servers' doors.
+	ServersWithoutUDP bool
 	// Large is the share of the appends that no path can carry.
 	Large float64
 	// Skew makes traffic uneven. At 1, the busiest hundredth of the shards has a tenth of the events.
