@@ -68,6 +68,7 @@ func TestRecordedFramesAreThoseOfToday(t *testing.T) {
 		add("trip", []any{us, wire.TripFor(us * time.Microsecond).Tag()})
 	}
 	add("steps", stepsToRecord())
+	add("link", ownPausesToRecord())
 	want := []byte("[\n" + strings.Join(lines, ",\n") + "\n]\n")
 	if *update {
 		if err := os.WriteFile(recordedFrames, want, 0o644); err != nil {
@@ -102,6 +103,44 @@ func stepsToRecord() (steps []string) {
 		} else {
 			steps = append(steps, fmt.Sprint(us, " kept ", cost))
 		}
+	}
+	return steps
+}
+
+// ownPausesToRecord has a sender's way fill and clear. Each step is when an append was sent and answered, how long the door
+// held it, the credit, and the pause that the sender then keeps. Times are in µs.
+func ownPausesToRecord() (steps [][]int64) {
+	var s pacing.Sender
+	var longest time.Duration
+	now, random := clock.Instant(time.Hour), rand.New(rand.NewPCG(1, 2))
+	upTo := func(d time.Duration) time.Duration {
+		return time.Duration(1+random.Int64N(d.Microseconds())) * time.Microsecond
+	}
+	for step := range 300 {
+		if step%15 == 0 {
+			longest = []time.Duration{5, 90, 15, 400}[step/15%4] * time.Millisecond
+		}
+		held, credit := upTo(300*time.Millisecond), 4096
+		switch random.IntN(60) {
+		case 0:
+			held = 0
+		case 1:
+			credit = 1 << 20
+		case 2:
+			now = now.Add(2 * time.Second)
+		}
+		sentAt := now
+		s.MaySend(now)
+		s.Sent(100, now)
+		now = now.Add(held + 30*time.Millisecond + upTo(longest))
+		s.Granted(wire.Credit{Bytes: credit}, now)
+		s.Held(held)
+		s.Answered(now.Sub(sentAt), now)
+		s.Landed(100, now)
+		_, resumeAt := s.MaySend(now)
+		pause := max(resumeAt.Sub(now), 0)
+		steps = append(steps, []int64{time.Duration(sentAt).Microseconds(), time.Duration(now).Microseconds(), held.Microseconds(), int64(credit), pause.Microseconds()})
+		now = now.Add(pause.Truncate(time.Microsecond) + upTo(50*time.Millisecond))
 	}
 	return steps
 }

@@ -136,6 +136,15 @@ class Frames(unittest.TestCase):
             if what == "sent":
                 flow.sent(int(cost), now)
 
+    def test_a_client_pauses_for_its_own_link_as_go_would(self) -> None:
+        unanswered = Unanswered()
+        for sent_at, now, held, credit, pause in cases("link")[0]:
+            request, tag = send(unanswered, [1], sent_at / 1e6)
+            unanswered.credited(Credit(0, credit, 0, 0))
+            unanswered.held = held / 1e6
+            unanswered.acked([(tag, 1, 3, 7, 1)], now / 1e6)
+            self.assertAlmostEqual(request.answer.credit.pause * 1e6, pause, delta=2)
+
     def test_a_frame_with_any_bit_flipped_is_never_believed(self) -> None:
         for each in cases("answer"):
             for bit in range(8 * len(whole := b64decode(each["Frame"]))):

@@ -25,6 +25,7 @@ interface Recorded {
   status: [number, string];
   trip: [number, number];
   steps: string[];
+  link: [number, number, number, number, number][];
 }
 
 const hash = await loadHash();
@@ -182,6 +183,17 @@ test("a flow sends just when Go would", () => {
       assert.equal(flow.room(40_000, 5, now) > 0 ? "sent" : "kept", what, step);
       if (what === "sent") flow.sent(Number(cost), now);
     }
+  }
+});
+
+test("a client pauses for its own link as Go would", () => {
+  const unanswered = new Unanswered(hash);
+  for (const [sentAt, now, held, bytes, pause] of cases("link").flat()) {
+    const { request, firstTag } = send(unanswered, [1], sentAt / 1000);
+    unanswered.credited({ ...UNLIMITED, bytes });
+    unanswered.held(held / 1000);
+    unanswered.acked(ack(firstTag, 1), now / 1000);
+    assert.ok(Math.abs(request.credit.pauseMs * 1000 - pause) < 2, `${request.credit.pauseMs} ms at ${now}`);
   }
 });
 

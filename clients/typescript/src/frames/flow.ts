@@ -13,9 +13,9 @@ export interface Credit {
 export const UNLIMITED: Credit = { set: 0, bytes: 32 << 20, mark: 0n, pauseMs: 0 };
 
 /** What a door has said no longer holds once the client has been idle for this long. */
-const HORIZON_MS = 1500;
+export const HORIZON_MS = 1500;
 /** An answer is overdue once it has taken this much longer than distance explains. */
-const SHORT_QUEUE_MS = 20;
+export const SHORT_QUEUE_MS = 20;
 /** Behind so much, waiting for an overdue answer would only empty the pipeline. */
 const LARGE_FLIGHT = 64 << 10;
 const LEAST_AFTER_REFUSAL_MS = 8;

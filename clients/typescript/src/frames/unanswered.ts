@@ -2,6 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { type BatchFailure, BatchFailureSchema, Code } from "../gen/driftproof/v1/driftproof_pb.js";
 import type { Copy } from "../outbox.js";
 import { type Credit, UNLIMITED } from "./flow.js";
+import { Link } from "./link.js";
 import type { Ack } from "./reader.js";
 import { type FrameWriter, type Hash, seqOf } from "./writer.js";
 
@@ -58,6 +59,7 @@ export const tripFor = (ms: number) => Math.min(1 + Math.floor(Math.sqrt(4 * Mat
 export class Unanswered {
   readonly #places = new Map<number, { request: Request; index: number }>();
   readonly #hash: Hash;
+  readonly #link = new Link();
   #last = 0;
   #credit = UNLIMITED;
   #heldMs = 0;
@@ -108,6 +110,7 @@ export class Unanswered {
       request.stored++;
       this.#trip = tripFor(now - request.sentAt - this.#heldMs);
       this.#timedAt = now;
+      request.credit = this.#link.paced(this.#credit, this.#heldMs, request.sentAt, now);
     } else {
       const error = REFUSALS.get(status) ?? PUSHED_BACK;
       request.failures.push(create(BatchFailureSchema, { index, error, setStopped: status === SET_STOPPED }));

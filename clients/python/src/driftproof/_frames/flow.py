@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-_HORIZON = 1.5  # what a door has said no longer holds once the client has been idle for this long
-_SHORT_QUEUE = 0.02  # an answer is overdue once it has taken this much longer than distance explains
+HORIZON = 1.5  # what a door has said no longer holds once the client has been idle for this long
+SHORT_QUEUE = 0.02  # an answer is overdue once it has taken this much longer than distance explains
 _LARGE_FLIGHT = 64 << 10  # behind so much, waiting for an overdue answer would only empty the pipeline
 _LEAST_AFTER_REFUSAL = 0.008
 
@@ -40,12 +40,12 @@ class Flow:
         Behind an overdue answer appends gather, since a door's word comes too late for a sudden overload. The distance
         is the time of the quickest renewal.
         """
-        if not self._unanswered and now - max(self._moved_at, self._resume_at) >= _HORIZON:
+        if not self._unanswered and now - max(self._moved_at, self._resume_at) >= HORIZON:
             self._told = None
         credit = self._told.cost if self._told else first_credit
         if not self._unanswered:
             return 0 if self._resume_at > now else max(credit, 1)
-        overdue = self._unanswered < _LARGE_FLIGHT and now - self._moved_at >= 2 * distance + _SHORT_QUEUE
+        overdue = self._unanswered < _LARGE_FLIGHT and now - self._moved_at >= 2 * distance + SHORT_QUEUE
         return 0 if overdue or (self._told and self._told.pause) else max(credit - self._unanswered, 0)
 
     def sent(self, cost: int, now: float) -> None:

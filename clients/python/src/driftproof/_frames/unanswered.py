@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from .._outbox import Copy
 from ..v1 import driftproof_pb2 as pb
 from .flow import UNLIMITED, Credit
+from .link import Link
 from .reader import Ack
 from .writer import Appends, seq_of
 
@@ -57,7 +58,7 @@ class Unanswered:
     def __init__(self) -> None:
         self.held = 0.0  # the seconds for which the door had the appends whose acks follow
         self._places: dict[int, tuple[Request, int]] = {}
-        self._credit = UNLIMITED
+        self._credit, self._link = UNLIMITED, Link()
         self._last = self._trip = 0
         self._timed_at = -math.inf
 
@@ -105,4 +106,5 @@ class Unanswered:
             completed = completed or request.answered
         if timed:
             self._trip, self._timed_at = trip_for(now - timed.sent_at - self.held), now
+            timed.answer.credit = self._link.paced(credit, self.held, timed.sent_at, now)
         return completed

@@ -7,10 +7,10 @@ package io.github.driftproof.internal.frames;
  */
 public final class Flow {
   /** What a door has said no longer holds once the client has been idle for this long. */
-  private static final double HORIZON = 1.5;
+  static final double HORIZON = 1.5;
 
   /** An answer is overdue once it has taken this much longer than distance explains. */
-  private static final double SHORT_QUEUE = 0.02;
+  static final double SHORT_QUEUE = 0.02;
 
   /** Behind so much, waiting for an overdue answer would only empty the pipeline. */
   private static final int LARGE_FLIGHT = 64 << 10;

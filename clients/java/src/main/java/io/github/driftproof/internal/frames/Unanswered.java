@@ -108,6 +108,7 @@ public final class Unanswered {
   private static final double TRIP_LASTS = 1.5;
 
   private final Map<Integer, Place> places = new HashMap<>();
+  private final Link link = new Link();
   private int last;
   private Credit credit = Credit.UNLIMITED;
   private double held;
@@ -191,6 +192,7 @@ public final class Unanswered {
     if (ack.status() == STORED) {
       trip = tripFor(now - place.request.sentAt - held);
       timedAt = now;
+      credit = link.paced(credit, held, place.request.sentAt, now);
     }
     place.request.answer(place.index, ack.status(), credit);
     return place.request.isAnswered();

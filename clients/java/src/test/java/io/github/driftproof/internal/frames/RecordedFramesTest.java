@@ -181,6 +181,21 @@ class RecordedFramesTest {
   }
 
   @Test
+  void aClientPausesForItsOwnLinkAsGoWould() throws IOException {
+    var sent = new UnansweredTest.Sent();
+    long seq = 0;
+    for (JsonElement each : cases("link").get(0).getAsJsonArray()) {
+      long[] step =
+          each.getAsJsonArray().asList().stream().mapToLong(JsonElement::getAsLong).toArray();
+      Unanswered.Request request = sent.send(1, step[0] / 1e6);
+      sent.unanswered.credited(new Credit(0, (int) step[3], 0, 0));
+      sent.unanswered.held(step[2] / 1e6);
+      sent.ack(sent.firstTag(), ++seq, 1, step[1] / 1e6);
+      assertEquals(step[4], request.credit().pause() * 1e6, 2, each.toString());
+    }
+  }
+
+  @Test
   void aFrameWithAnyBitFlippedIsNeverBelieved() throws IOException {
     for (JsonElement each : cases("answer")) {
       for (int bit = 0; bit < 8 * frameOf(each).length; bit++) {

@@ -1,0 +1,72 @@
+package io.github.driftproof.internal.frames;
+
+/**
+ * The pause that a client in a crowd keeps for its own link, since a door sees only a queue that
+ * most clients share. It judges one trip in each round, as the Go package {@code internal/pace}
+ * does. Times are seconds.
+ */
+final class Link {
+  /** A trip that is so much longer than the shortest has met a loss. */
+  private static final double TIMEOUT = 0.2;
+
+  private static final double LONGEST_PAUSE = 0.5;
+
+  /** A queue with no loss widens the pause only to so many times its length. */
+  private static final int GAIN = 4;
+
+  /** Each trip in a row with no queue takes one more such part of its time off the pause. */
+  private static final int NARROWING = 24;
+
+  /** The distance may grow by one such part of the time that passes. */
+  private static final int CREEP = 1000;
+
+  /** A sender with so much credit has large packets, which TCP slows. */
+  private static final int HOT = 256 << 10;
+
+  private double pause;
+  private double lastQueued;
+  private double distance = Double.POSITIVE_INFINITY;
+  private double judgedAt = Double.NEGATIVE_INFINITY;
+  private int clear;
+
+  /**
+   * Returns an answer's credit with the longer of the two pauses. Only a crowd's door says how long
+   * it held it.
+   */
+  Credit paced(Credit credit, double held, double sentAt, double now) {
+    if (sentAt - judgedAt >= Flow.HORIZON + pause) {
+      pause = 0;
+    }
+    if (held > 0 && sentAt >= judgedAt) {
+      judge(Math.max(now - sentAt - held, 0), now);
+    }
+    if (held == 0 || credit.bytes() >= HOT) {
+      pause = 0;
+    }
+    return pause > credit.pause()
+        ? new Credit(credit.set(), credit.bytes(), credit.mark(), pause)
+        : credit;
+  }
+
+  private void judge(double trip, double now) {
+    double passed = Math.min(now - judgedAt, Flow.HORIZON);
+    distance = Math.min(distance + passed / CREEP, trip);
+    double queued = trip - distance;
+    double excess = Math.min(queued, lastQueued) - Flow.SHORT_QUEUE;
+    if (queued >= TIMEOUT) {
+      widen(2 * Math.max(pause, Flow.SHORT_QUEUE));
+    } else if (excess > 0) {
+      widen(Math.min(pause + excess, GAIN * excess));
+    } else if (queued < Flow.SHORT_QUEUE) {
+      clear = Math.min(clear + 1, NARROWING);
+      pause = Math.max(pause - passed * clear / NARROWING, 0);
+    }
+    lastQueued = queued;
+    judgedAt = now;
+  }
+
+  private void widen(double to) {
+    pause = Math.min(Math.max(pause, to), LONGEST_PAUSE);
+    clear = 0;
+  }
+}
