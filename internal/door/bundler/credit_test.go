@@ -71,7 +71,7 @@ func (s *surge) step(capacity, times int) {
 		w.door.settle(&r, s.now)
 		w.Granted(wire.Credit{Bytes: answer.terms.Credit, Pause: answer.terms.Pause}, s.now)
 		w.Held(s.held)
-		w.Answered(s.held)
+		w.Answered(s.held, s.now)
 		w.Landed(f.cost, s.now)
 		s.room, w.stored = s.room-f.cost, w.stored+f.cost
 	}
