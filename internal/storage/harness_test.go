@@ -42,6 +42,10 @@ type voter struct {
 	sealed  uint64
 	// frozen keeps the ledger from being sealed further.
 	frozen bool
+	// version is the cluster's, or 0 for the newest.
+	version uint8
+	// leader is the node that the ledger spares, or 0.
+	leader uint64
 	// changing has the ledger show a change of members.
 	changing bool
 	// later is added to the service time of each poll.
@@ -107,7 +111,7 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 	must(v.t, err)
 	n := &node{voter: v, fs: fs, options: options, member: &pb.SetMember{Id: uint64(len(v.nodes) + 1), PeerAddr: l.Addr().String()}}
 	n.net = transport.New(transport.Config{Cluster: "test", Self: n.member.GetId(), SelfAddr: n.member.GetPeerAddr()})
-	must(v.t, n.net.Versions().Learn(version.Newest, ""))
+	must(v.t, n.net.Versions().Learn(cmp.Or(v.version, version.Newest), ""))
 	n.remote, v.nodes, v.members = Dial(n.net, clock.System{}, n.member), append(v.nodes, n), append(v.members, n)
 	n.open()
 	n.net.Serve(l)
@@ -142,7 +146,7 @@ func (v *voter) up() []*node {
 }
 
 func (v *voter) setState() *pb.SetState {
-	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure, Archive: v.places, Epochs: v.epochs}
+	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure, Archive: v.places, Epochs: v.epochs, Spared: v.leader}
 	s.SealedWindows, _ = v.history.cutsThrough(v.sealed)
 	for _, n := range v.members {
 		s.Members = append(s.Members, proto.CloneOf(n.member))

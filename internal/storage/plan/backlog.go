@@ -11,7 +11,7 @@ const (
 	BusyGroups = 3
 	// More groups than calmAtWork at once take as much of the disk with their rests as fewer would without, so resting then gains nothing.
 	calmAtWork = 2
-	// Merging is behind once BehindGroups of one level wait, beyond MaxUnmerged runs. At 500,000 events a second, that is five minutes' windows.
+	// BehindGroups of one level, waiting beyond MaxUnmerged runs, show that merging is behind. At 500,000 events a second, that is five minutes' windows.
 	BehindGroups = 8
 )
 
