@@ -94,7 +94,7 @@ Writing over an old file disturbs syncs less than allocating new disk blocks, so
 | `spare` | Up to 2 GiB of replaced runs and snapshots. Further ones are freed there, 2 MiB at a time. The folder is emptied at each start, and when less than 4 GiB is free |
 
 - A read finds its run by binary search. It skips the runs after the stream's last event, and those whose filter shows that they lack the stream.
-- For each set, a node sorts one window at a time for every 8 cores, at least one and at most four. Each sort takes about as much memory as the window holds.
+- For each set, a node sorts one window at a time for every 8 cores, at least one and at most four, and [more while windows wait](scheduling-merges.md). Each sort takes about as much memory as the window holds.
 - A read from a time does a binary search on the events' times. If a leader's wall clock went back, it finds one of the places where the times cross the given one.
 - The range of numbers that each ended token stored is kept permanently, in under 20 bytes.
 

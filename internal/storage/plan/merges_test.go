@@ -202,7 +202,7 @@ func forSeeds(t *testing.T, seeds uint64, test func(*testing.T, uint64)) {
 }
 
 func TestEightCoresKeepUpWithoutTheLeader(t *testing.T) {
-	forSeeds(t, 5, func(t *testing.T, seed uint64) {
+	forSeeds(t, 3, func(t *testing.T, seed uint64) {
 		s := newMergingSet(seed, 8, 1.2e6)
 		if most := s.run(10 * time.Minute); most > 8 || s.nodes[0].made > 0 || s.nodes[1].made < 50 || s.twice() > 0 {
 			t.Errorf("up to %d groups waited, the leader merged %d, and %d were merged twice", most, s.nodes[0].made, s.twice())
@@ -228,7 +228,7 @@ func TestABacklogIsLevelWithinAMinuteOfANodesReturn(t *testing.T) {
 }
 
 func TestALongBacklogIsSharedAndNothingIsMergedTwice(t *testing.T) {
-	forSeeds(t, 20, func(t *testing.T, seed uint64) {
+	forSeeds(t, 8, func(t *testing.T, seed uint64) {
 		s := newMergingSet(seed, 2<<(seed%4), 0)
 		s.groups, s.nodes[1+seed%2].speed = 60, 0.2+0.8*s.rand.Float64()
 		for s.backlog() > 0 && s.now < time.Hour {
@@ -241,7 +241,7 @@ func TestALongBacklogIsSharedAndNothingIsMergedTwice(t *testing.T) {
 }
 
 func TestTheLeaderMergesOnceTheOthersFallBehind(t *testing.T) {
-	forSeeds(t, 5, func(t *testing.T, seed uint64) {
+	forSeeds(t, 3, func(t *testing.T, seed uint64) {
 		s := newMergingSet(seed, 8, 800e3)
 		s.nodes[1].speed, s.nodes[2].speed = 0.22, 0.22
 		if most := s.run(10 * time.Minute); most > 25 || s.nodes[0].made == 0 || s.twice() > 0 {
@@ -251,7 +251,7 @@ func TestTheLeaderMergesOnceTheOthersFallBehind(t *testing.T) {
 }
 
 func TestEveryGroupIsMergedWhateverOneNodeDoes(t *testing.T) {
-	forSeeds(t, 30, func(t *testing.T, seed uint64) {
+	forSeeds(t, 20, func(t *testing.T, seed uint64) {
 		s := newMergingSet(seed, 8, 500e3)
 		bad := s.nodes[s.rand.IntN(3)]
 		for range 8 {

@@ -204,14 +204,16 @@ func TestEveryNodeGetsEveryRunAndASeedReplaysExactly(t *testing.T) {
 }
 
 func TestANodeSortsAsManyWindowsAtOnceAsItsCoresAllow(t *testing.T) {
-	for cores, want := range map[int]int{2: 1, 16: 2, 64: maxSorting} {
+	for _, c := range []struct{ cores, windows, want int }{
+		{8, calmUnsealed, 1}, {16, calmUnsealed, 2}, {2, 10, 1}, {4, 10, 1}, {8, calmUnsealed + 1, 3}, {64, 10, maxSorting},
+	} {
 		w := newWorld(t, 1, 1)
-		for range 10 {
+		for range c.windows {
 			w.cut()
 		}
-		w.nodes[0].Cores = cores
-		if started := w.decide(w.nodes[0]).Start; len(started) != want {
-			t.Errorf("with %d cores it starts %v, want %d", cores, started, want)
+		w.nodes[0].Cores = c.cores
+		if started := w.decide(w.nodes[0]).Start; len(started) != c.want {
+			t.Errorf("with %d cores and %d windows it starts %v, want %d", c.cores, c.windows, started, c.want)
 		}
 	}
 }
