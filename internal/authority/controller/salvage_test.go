@@ -24,7 +24,7 @@ func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
 		return salvage.Holding{Extent: run.Extent{After: after, Through: through}, Spans: spans}
 	}
 	// The stream has lost event 8. It moved from set 0 to set 1, and back.
-	v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1),
+	v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), lastAppends: []uint64{30},
 		lost: []lostPiece{{Holding: piece(9, 10)}, {Holding: piece(49, 50)}, {set: 1, Holding: piece(13, 14)}}}
 	v.add(0, piece(11, 12, run.Span{First: 5, End: 8}))
 	v.add(1, piece(15, 100, run.Span{First: 9, End: 11}))
