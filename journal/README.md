@@ -133,6 +133,7 @@ The last column marks each entry whose design has been replaced since.
 | [abandoned-runs](replaced/abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | [epochs-in-storage](epochs-in-storage.md) |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
 | [merging-once](merging-once.md) | What sorting, checking and merging must cost: a quick codec, checks by sum, and one merge for a long history | |
+| [cost-of-runs](cost-of-runs.md) | Each step of sealing and merging beside its limit, two frames in a block, checks on several cores, and where the bytes on disk go | |
 | [steady-state](steady-state.md) | Letting runs expire whole, a read-back that rests, real processes, and the peers with a connection for each worker | |
 | [pacing-background-work](pacing-background-work.md) | How sorts, copies and merges give way to appends, on the cores and on the disk | |
 | [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | In part, by [locators](locators.md): archived runs |

@@ -68,5 +68,5 @@ That explanation missed [a fault of the product](bugs/burst-keeps-later-runs-fro
 ## What is left
 
 - The sort is at 1.5 times its roofline, partly for the zstd that the merge no longer does.
-- An event's head takes about 14 bytes in MinLZ. Packing the heads by column might save 6.
+- An event's head takes about 14 bytes in MinLZ. Packing the heads by column might save 6. In zstd, [a frame of their own](cost-of-runs.md) has since saved as much.
 - Each node rewrites an expiring run for itself.

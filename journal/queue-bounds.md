@@ -119,6 +119,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Bundles that wait for a storage node | 16 MiB at each door; 64 MiB for a set's disk | the node fetches them from its peers later |
 | Log that the leader has applied and not yet synced itself | 32 MiB | appends wait for its disk |
 | The leader's updates that wait for a storage node | 256 MiB | the connection starts again |
+| Blocks of a run that wait to be compressed or written | 8 for each helper, and 64 in all | the writer compresses them itself, and then waits |
 | Open runs of a set | 512 between uses | they are opened again when needed |
 | Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
 | Archived runs that are being fetched ahead | 128 for a stream or a feed while the node has under 512, and 64 for a subject | the read takes smaller batches |
