@@ -95,7 +95,7 @@ const (
 	// The service sizes a share's page by how soon it was asked for, and lets it grow fourfold. So for a page to take no more than
 	// a third of the lease, the one before must also have taken at most a lease divided by quickPagesPerLease.
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
-	// A feed that is behind unpacks up to pagesAhead pages ahead, or one for each tripPerPage that the latest confirmation took, since
+	// A feed that is behind unpacks up to pagesAhead pages ahead, or one for each tripPerPage that the latest confirmation or save took, since
 	// it confirms and saves them together. All of a client's feeds together have up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
 	tripPerPage               = 2 * time.Millisecond
@@ -181,13 +181,17 @@ type pageRun struct {
 	ctx   context.Context
 	pages chan *askedPage // closed after the last
 	stop  func()
-	// No page is asked for while depth of them wait. taken rings when fewer may.
-	depth *atomic.Int32
+	// No page is asked for while the depth of them wait. taken rings when fewer may.
+	trips *pageTrips
 	taken wake.Bell
 }
 
-func (run pageRun) followTrip(trip time.Duration) {
-	run.depth.Store(int32(min(max(trip/tripPerPage, pagesAhead), maxEarlyPages-1)))
+// pageTrips has the time.Durations of a feed's latest confirmation and save.
+type pageTrips struct{ confirming, saving atomic.Int64 }
+
+func (t *pageTrips) depth() int {
+	trip := time.Duration(max(t.confirming.Load(), t.saving.Load()))
+	return int(min(max(trip/tripPerPage, pagesAhead), maxEarlyPages-1))
 }
 
 // askPages asks for a page, and if ahead is set for those that follow, until the feed has caught up.
@@ -195,13 +199,13 @@ func (run pageRun) followTrip(trip time.Duration) {
 func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, last *askedPage, ahead, refs bool) pageRun {
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan *askedPage, maxEarlyPages)
-	run := pageRun{ctx: ctx, pages: pages, depth: new(atomic.Int32), taken: wake.NewBell(), stop: func() {
+	run := pageRun{ctx: ctx, pages: pages, trips: &from.trips, taken: wake.NewBell(), stop: func() {
 		cancel()
 		for p := range pages {
 			c.settleEarlyPage(p)
 		}
 	}}
-	run.followTrip(from.trip)
+	from.trips.confirming.Store(int64(from.trip))
 	go func() {
 		defer close(pages)
 		defer from.stop()
@@ -217,7 +221,7 @@ func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, l
 				return
 			}
 			r, server = requestAfter(r, p.reply), p.server
-			for len(pages) >= int(run.depth.Load()) && ctx.Err() == nil {
+			for len(pages) >= run.trips.depth() && ctx.Err() == nil {
 				run.taken.Wait(ctx)
 			}
 		}
@@ -241,7 +245,7 @@ func (c *Client) nextPage(run pageRun, events int) <-chan *askedPage {
 						return errOutdated
 					}
 					began := c.clock.Now()
-					defer func() { run.followTrip(c.clock.Now().Sub(began)) }()
+					defer func() { run.trips.confirming.Store(int64(c.clock.Now().Sub(began))) }()
 					_, err := c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}, PreferServer: p.server}, 0)
 					return err
 				})
@@ -366,9 +370,11 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 				room = len(asked.page.Events) * int(min(quickBody/2/max(took, 1), time.Duration(2*cap(run.pages))))
 			}
 			if next = c.nextPage(run, room); save != nil {
+				began = c.clock.Now()
 				if err := save(r.Position); err != nil {
 					return err
 				}
+				from.trips.saving.Store(int64(c.clock.Now().Sub(began)))
 			}
 		}
 	})
