@@ -169,6 +169,8 @@ The last column marks each entry whose design has been replaced since.
 | [steady-state-between-machines](steady-state-between-machines.md) | Thirty minutes of the ordinary day, 5 million events/s and 1,000 nodes, on separate machines | |
 | [pushing-pages](pushing-pages.md) | Pushing pages to readers, and readers at a distance | |
 | [readers-that-catch-up](readers-that-catch-up.md) | A feed on a busy machine, and short reads beside a group | |
+| [catching-up-from-the-archive](catching-up-from-the-archive.md) | Fetching a share's stretches of large objects ahead, and pages ahead of a slow save | |
+| [live-readers-first](live-readers-first.md) | Sharing the readers' cores among queries, live feeds and history | |
 | [page-sizes](page-sizes.md) | Pages that a recalled consumer can finish, and three silent skips | |
 | [moving-positions](moving-positions.md) | Seeing and freeing a stuck share or block, and saves that need no storage set | |
 | [abusive-readers](abusive-readers.md) | Readers that hurt writers | |

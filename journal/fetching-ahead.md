@@ -53,4 +53,4 @@ The one run at full size [missed the target](a-year-of-objects.md#measured), on 
 
 ## What is left
 
-A feed still reads a large run in pieces of 2 MiB, one after another, which is about 50 MB/s from the mock. A signed request of our own would cost a fraction of the client's.
+A feed still read a large run in pieces of 2 MiB, one after another, which is about 50 MB/s from the mock. [That came later](catching-up-from-the-archive.md). A signed request of our own would cost a fraction of the client's.

@@ -98,7 +98,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Appends in the log that are not yet applied | what it commits in about 100 ms, from 128 KiB to 16 MiB | they wait at the leader |
 | Ticks in the log that are not yet applied | one, or an eighth of the shortest lease up to 2 s | service time falls behind |
 | Entries on their way to one follower | 4,096 messages, 16 MiB | the leader waits for it |
-| Reads, feeds, lists and fetches of over 32 changes that are building a page | one for every two cores | the rest wait, and connections get equal time |
+| Reads, feeds, lists and fetches of over 32 changes that are building a page | one for every two cores | the rest wait. Queries, live feeds and history share the time, and within each connections get equal time |
 | Reads that wait for object storage | 64 | unavailable; other reads go on |
 | A server's reads in progress from a set on other nodes, or from its own while its copy is behind | 128 for each set, and 128 more that need several sets | the rest wait, and connections get equal time |
 | Shard names that a server caches for feeds | 65,536, and the ids under 4,096 prefixes | they are looked up again |
@@ -123,6 +123,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Open runs of a set | 512 between uses | they are opened again when needed |
 | Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
 | Archived runs that are being fetched ahead | 128 for a stream or a feed while the node has under 512, and 64 for a subject | the read takes smaller batches |
+| Parts of large objects that a node has fetched for feeds | 5 MiB ahead of each feed and 96 MiB in all, each for 5 s | a feed fetches 2 MiB at a time, when it needs them |
 | Objects that an erasure has patched, and whose old ones are still there | 16, or more up to 16 GiB | the erasure waits |
 | Long lists of a locator's entries in memory | 256 for each set | they are read again |
 | Readers that wait for the local disk without a turn | 32 | further ones keep their turns |

@@ -5,7 +5,7 @@
 //	go run ./bench/catchup -dir /var/tmp/catchup -way streams  # stream by stream
 //
 // It runs three servers with TLS, and a mock of S3. The first run in a folder stores a history of Harborline's traffic there, and
-// later runs with the same -seed, -events and -shards read that again. The default history takes 10 GB of disk and 4 of memory.
+// later runs with the same -seed, -events and -shards read that again. The default history takes about 7 GB of disk and 3 of memory.
 // To measure another commit, copy this folder into its checkout, and give it another -dir.
 package main
 
