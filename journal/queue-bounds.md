@@ -120,7 +120,9 @@ connections that are within the share B, so that one client's flood does not shu
 | Log that the leader has applied and not yet synced itself | 32 MiB | appends wait for its disk |
 | The leader's updates that wait for a storage node | 256 MiB | the connection starts again |
 | Blocks of a run that wait to be compressed or written | 8 for each helper, and 64 in all | the writer compresses them itself, and then waits |
-| Open runs of a set | 512 between uses | they are opened again when needed |
+| Merges under way, and copies of merged runs | of each, one for every two cores and at most 8, or 2 to the top level. The levels and sets that have work share the cores, and each gets at least one | the rest wait, oldest first |
+| Calls for one level's merges that overlap | 6 | the newest goes on with the groups that it knows of |
+| Open runs of a set | 768 between uses | they are opened again when needed |
 | Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
 | Archived runs that are being fetched ahead | 128 for a stream or a feed while the node has under 512, and 64 for a subject | the read takes smaller batches |
 | Parts of large objects that a node has fetched for feeds | 5 MiB ahead of each feed and 96 MiB in all, each for 5 s | a feed fetches 2 MiB at a time, when it needs them |
