@@ -58,7 +58,18 @@ So a node gives up saving a group of which a peer has merged a part. We found th
 
 ## Measured
 
-MEASURED
+**The target of 1.2 million events/s is missed.** These are single runs with a machine of 8 cores for each server, TLS, a consumer group, windows of 60 MB and `archive_after` at 10 s.
+Each had other machines and other steal, and each build also has changes to the cost of runs and to the archiver. So they do not show what any one change gains.
+
+| Build | What it has of this entry | Kept up with | What fell behind next |
+| --- | --- | --- | --- |
+| e94dab29 | Nothing | 500,000 events/s, barely | Merging, at 33 to 40 MB/s whatever the rate |
+| 564a6151 | The queue and the slots | About 800,000 in merging, at 55 MB/s | Merges that slept, and the archive, whose bucket was too slow in that run |
+| e425002f, with followers that upload | The same | 800,000, and about 1 million in one run of two | Sealing, with one sort at a time |
+| fd096692 | All | 800,000, with the archive | The copies of windows. The leader's link was full at 215 MB/s each way, where the row above had carried 300 and 275. It also served the group's feed |
+
+In the last run 0.6 to 1.2 sorts were under way, and 3 to 5 copies of windows on each node waited for the network. So the last two changes removed the waits that they were meant to, and have yet to show a higher rate.
+With default windows, 564a6151 fell behind at 1 million events/s, in the copies of windows and in merges that slept. A server's return after 45 s and the appends' p99 beside a cluster with no archive were not timed for this entry.
 
 **Four shared cores show nothing.** Three servers drained a backlog of 14 groups with 13 million events, in memory, and each believed that it had 8 cores. Before the change that took 19.8 and 19.0 s, and after it 18.5, 19.4 and 21.1 s.
 The cores were full in both. The servers used 69 and 71 s of CPU before, and 76 to 87 s after, though a log showed each group merged once and no merge given up. We take that for the cost of eight merges on four cores, but did not show it.
@@ -87,5 +98,5 @@ It has no network and no sealing, so it tests the rules and predicts no rate.
 ## What is left
 
 - A follower does not see the leader's uploads fail. If only writes fail, and overdue runs already take half of the room, doors may stay slowed for up to 35 minutes.
-- On a full link, copying a window takes longer than sorting it again would. A node could sort a window that has waited long although a peer offers it. That was not built.
+- **The leader's link bounds the rate.** It copies 96 bytes of windows for each event, which it could sort itself for about 0.9 of a core at a million events/s. A node could do so once a window has waited long, although a peer offers it. That was not built.
 - [A node that is too slow to copy](bugs/node-that-cannot-merge-piles-up-runs.md) still piles up runs.
