@@ -23,7 +23,7 @@ The three other clients are checked against 300 recorded answers of the Go sende
 
 ## What it gains
 
-These are single runs of the simulation with 2,400 workers at a scale of 8. The cells are the p99 of all workers' waits in ms, and the suspensions if there were any. The third column is of the rules before their last two conditions were narrowed.
+These are single runs of the simulation with 2,400 workers at a scale of 8. The cells are the p99 of all workers' waits in ms, and the suspensions if there were any. The last column is from before the conditions of the last two rules were narrowed, which changed its second and third rows to 375 and 934.
 
 | The link | Before | The pause kept by the door | The pause kept by the client | And patience |
 | --- | --- | --- | --- | --- |
@@ -37,7 +37,19 @@ These are single runs of the simulation with 2,400 workers at a scale of 8. The 
 | Ample room, and 1% loss | 46 | 45 | 59 | 60 |
 | Ample room, 40 ms away | 112 | | 112 | |
 
-The first two columns are from before handshakes took room on the link. On a link too thin for the bytes, three seeds had 48 to 184 suspensions and 8 lost leases without the quicker renewals, and 8 to 160 and none with them.
+The first two columns of figures are from before handshakes took room on the link. On a link too thin for the bytes, three seeds had 48 to 184 suspensions and 8 lost leases without the quicker renewals, and 8 to 160 and none with them.
+
+With real processes and TLS, 650 Go workers used one gateway. Of those, 200 offered 4,000 events/s for 15 s through a link that passes only so many packets toward it, with a queue of about 50 ms.
+The cells are those 200 workers' median and p99 in ms, from single runs on three cores of a busy machine. No lease was suspended.
+
+| Packets a second | 0.6.0 | 0.7.0 | Now |
+| --- | --- | --- | --- |
+| 2,700 | 126, 680 | 377, 4,222 | 63, 121 |
+| 1,800 | 484, 3,423 | 1,466, 8,644 | 145, 2,508 |
+
+At 1,300 and for 25 s, both releases confirmed only half to three quarters of the events, with a p99 of 29 s, and so did the pause without the patience. Hundreds of dials filled the link. With the patience, two runs of 15 s confirmed all, with a p99 of 2.9 and 7.9 s.
+
+A shard at 50,000 events/s among 900 workers kept its rate, in one zone and over three that are 80 ms apart. Its p99 was 27 and 29 ms before and 31 and 32 after, and over the zones 190 and 212 before and 108 and 201 after.
 
 ## What failed
 
@@ -60,6 +72,18 @@ The quickest sample may itself have met a queue, so each estimate now has a boun
 | The door's of its clients, which the longest pause resets | The same |
 
 They are still separate estimates, and that of `lanes` is unchanged.
+
+## Rules and constants
+
+The count of [constants](storms-left.md#rules-and-constants) is 281, as it was. This work added two and took out one, so **it did not make them fewer.** The path's own window of appends went, which halved at each loss,
+since the pause does its job. So did the lower threshold for closing a door. We then took three more rules out in the simulation, one at a time, and each is still needed.
+
+| Taken out | Suspensions of 36,000 workers through a gateway's death, in six seeds | Thousands of events/s at three times capacity |
+| --- | --- | --- |
+| Nothing | 0, 0, 40, 0, 0, 8 | 165 to 173 |
+| The turns that a late renewal's two routes take | 0, 136, 896, 0, 0, 1,624 | 167 to 174 |
+| Asking for fewer renewals | 8, 240, 200, 0, 0, 40, and up to a quarter fewer events | 165 to 173 |
+| Gathering behind an overdue answer | 104, 0, 56, 0, 0, 0 | 116 to 135 |
 
 ## What is left
 

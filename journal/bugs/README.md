@@ -180,6 +180,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 **The wrong signal was watched**
 
 - [Workers that filled their own link waited for seconds, and lost leases](workers-that-fill-their-own-link-lose-leases.md)
+- [A crowd was suspended if only its dead gateway took UDP](crowd-is-suspended-if-only-its-dead-gateway-took-udp.md)
 - [An idle cluster admitted one worker a second for two minutes](idle-cluster-admits-one-worker-a-second.md)
 - [Appends waited at a failed gateway that no probe reached](appends-wait-at-a-failed-gateway-that-no-probe-reaches.md)
 - [Bad UDP held appends for seconds beside a sound connection](bad-udp-holds-appends-for-seconds.md)
