@@ -107,6 +107,7 @@ An object that is lost after its merger has dropped the run can no longer be put
 **1.2 million events/s with a level backlog was not reached with this change.** The backlog was level at 0.8 million, and about level at 1 million in the quieter pair.
 
 - At 1.2 million, no more than three merged runs waited on a node, and the windows piled up instead. Sealing fell behind first, with 14 to 29 unsealed windows, and merging then gave way to it.
-- The leader's link carried 300 MB/s in and 275 out, which is all that those machines have.
+- The leader's link carried 300 MB/s in and 275 out, which is all that those machines have. In a later run with more sorts at once, copies of windows waited for that link at 1 million, and the backlog grew.
+  The leader fetches every sealed window, at 96 bytes an event, and served most of a consumer group's reads.
 - The leader's comparison takes 0.7 of a core at that rate, most of it in zstd.
 - Windows that are [merged straight to the top level](merging-once.md) are merged long before they are due at the default age, so their run is still copied. The leader then makes two passes. That has not run at this rate.
