@@ -86,6 +86,7 @@ The last column marks each entry whose design has been replaced since.
 | [threads](threads.md) | Threads that follow a node's load | |
 | [disk-and-collector](disk-and-collector.md) | Why followers and reads got slower, what the disk and the collector add to the tail, and bytes between zones | |
 | [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, by phase, stage and role, and what stands in the way of a shorter wait | |
+| [commit-path](commit-path.md) | What shared cores and one disk add to an append, and why removing wake-ups and enlarging the record's slot gained nothing | |
 | [servers-tail](servers-tail.md) | An append's stages in the servers, and three loops in which a delay made work | |
 | [consensus-parts](consensus-parts.md) | Splitting that core by job | |
 | [elections](elections.md) | Elections, handover and timers | |
