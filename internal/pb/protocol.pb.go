@@ -3999,6 +3999,8 @@ type Topology struct {
 	DiskFull bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender has lately been slow to apply the log, so another server would answer sooner.
 	Lagging bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// From version 8 on: it lags only by moments, and is neither slow nor has a disk that hangs. A feed that is behind loses nothing by that.
+	LagsBriefly bool `protobuf:"varint,26,opt,name=lags_briefly,json=lagsBriefly,proto3" json:"lags_briefly,omitempty"`
 	// The committed log entry that set `members`, or 0 if they are only the sender's seeds.
 	MembersIndex uint64 `protobuf:"varint,12,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	// Only a leader sends these: the sets, and those of them in which too few nodes have disk space for appends.
@@ -4111,6 +4113,13 @@ func (x *Topology) GetDiskFull() bool {
 func (x *Topology) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *Topology) GetLagsBriefly() bool {
+	if x != nil {
+		return x.LagsBriefly
 	}
 	return false
 }
@@ -4865,7 +4874,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
 	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xb5\b\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xd8\b\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -4873,7 +4882,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x03(\tR\bgateways\x12\x18\n" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12\x18\n" +
-	"\alagging\x18\b \x01(\bR\alagging\x12#\n" +
+	"\alagging\x18\b \x01(\bR\alagging\x12!\n" +
+	"\flags_briefly\x18\x1a \x01(\bR\vlagsBriefly\x12#\n" +
 	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\x123\n" +
 	"\x06layout\x18\x14 \x01(\v2\x1b.driftproof.internal.LayoutR\x06layout\x12\x1b\n" +
 	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12!\n" +

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -149,10 +150,12 @@ func (r *Replica) announce() {
 	defer r.doors.mu.Unlock()
 	s := r.raft.Load()
 	leads := s.Leading && r.checkVersion() == nil && !r.inquiry.unproven.Load() // a gateway would keep the term of a log that has gone back
-	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.space.isFull(),
+	hangs := r.doors.diskHangs.Load()
+	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || hangs, DiskFull: r.space.isFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
 		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain(),
 		Revocations: r.doors.revocations.Load(), ExpiredBefore: r.cfg.Net.ExpiredBefore()}
+	t.LagsBriefly = s.Lagging && t.Serving && !s.Slow && !hangs && r.cfg.Net.Versions().Current() >= version.V8
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {

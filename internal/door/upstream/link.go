@@ -201,7 +201,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				u.onTopology(l, topology)
 				u.Queries.reroute(nil)
 				if u.hasBetterServer(topology) {
-					u.Queries.relieve(l, len(topology.GetUnreadableSets()) > 0)
+					u.Queries.relieve(l, topology)
 				}
 			}
 		case wire.TypeShed:

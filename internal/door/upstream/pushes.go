@@ -16,6 +16,7 @@ func (qs *Queries) takePushed(q *query, from *link, number uint64) bool {
 		}
 		q.withdrawCopies(from)
 		q.at, q.copies = from, []sentCopy{{from, kept}}
+		q.route.prefer, q.route.behind = from.id, q.route.feed
 	}
 	if from != q.at {
 		return false
@@ -26,6 +27,17 @@ func (qs *Queries) takePushed(q *query, from *link, number uint64) bool {
 	}
 	q.pushed = number
 	return true
+}
+
+// reconsiderPush ends a feed's push once the feed would go elsewhere if it asked again. A push lasts for as long as its feed
+// is behind, so one that fell to the leader in a bad moment would stay there. It runs at each beat.
+func (qs *Queries) reconsiderPush(q *query, now int64) {
+	if q.pushed == 0 || !q.route.behind || now-q.sentAt < beatsPerSecond {
+		return
+	}
+	if best, _ := qs.upstream.pick(q.route, q.tried); best != nil && best != q.at {
+		qs.endPush(q)
+	}
 }
 
 func (q *query) copyAt(l *link) *wire.Outbox {

@@ -175,11 +175,12 @@ func (qs *Queries) reroute(from *link) {
 }
 
 // relieve also asks another server what waits at one that lags or cannot read a set. The first answer counts.
-func (qs *Queries) relieve(at *link, cannotRead bool) {
+func (qs *Queries) relieve(at *link, t *pb.Topology) {
+	cannotRead := len(t.GetUnreadableSets()) > 0
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
-		if q.at == at && q.route.allowsAny() && (len(q.tried) == 0 || cannotRead) {
+		if q.at == at && q.route.allowsAny() && (len(q.tried) == 0 && q.route.minds(t) || cannotRead) {
 			qs.send(q)
 		}
 	}
@@ -190,6 +191,7 @@ func (qs *Queries) onBeat(now int64) {
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
 		if q.at != nil && q.at.queriesSilent.Load() <= quietBeats {
+			qs.reconsiderPush(q, now)
 			continue
 		}
 		// Time on a server that then refused it or fell silent counts too, but at least two rounds are tried.

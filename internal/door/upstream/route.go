@@ -19,6 +19,14 @@ type route struct {
 	current bool
 	// forAppends prefers the door's own server and then the leader, so that appends depend on no further node.
 	forAppends bool
+	// feed says that the query is for a feed's pages, and behind that the feed's last page did not catch up. Such a feed
+	// needs a server's cores and link for a long time, and does not mind a moment's wait. See journal/readers-that-catch-up.md.
+	feed, behind bool
+}
+
+// minds reports whether a server lags in a way that matters on the route.
+func (r route) minds(t *pb.Topology) bool {
+	return t.GetLagging() && (!r.behind || !t.GetLagsBriefly())
 }
 
 func (r route) allowsAny() bool { return !r.leader && r.server == 0 && !r.insist }
@@ -38,12 +46,13 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 	case req.GetLocal():
 		return route{server: u.cfg.Server}
 	}
-	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0, current: req.GetRead().GetStale()}
+	feed := req.GetFeed() != nil
+	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0, current: req.GetRead().GetStale(), feed: feed, behind: feed && req.GetPreferServer() != 0}
 }
 
 // pick returns a live link on the route, other than those tried, and its outbox for queries.
 // It prefers a server that is serving, among those one that does not lag, then the nearest, then the route's choice, then one that is not
-// leading while bundles wait for it, and then the door's own.
+// leading while bundles wait for it or a feed is behind, and then the door's own.
 func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -63,7 +72,7 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		if l.topology.GetServing() {
 			rank += 128
 		}
-		if !l.topology.GetLagging() {
+		if !r.minds(l.topology) {
 			rank += 64
 		}
 		if l.id == r.prefer && r.insist {
@@ -71,7 +80,7 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		} else if l.id == r.prefer && l != u.leader || r.forAppends && l.id == u.cfg.Server {
 			rank += 4
 		}
-		if r.forAppends && l == u.leader || !r.forAppends && (l != u.leader || len(u.inFlight) == 0) {
+		if r.forAppends && l == u.leader || !r.forAppends && (l != u.leader || len(u.inFlight) == 0 && (!r.behind || l.id == u.cfg.Server)) {
 			rank += 2
 		}
 		if l.id == u.cfg.Server {
