@@ -141,7 +141,7 @@ func (q *Queue) offersOf(g Group) (offers []Task, taken bool) {
 		if parts := q.Settled.Overlap(theirs.After, theirs.Through); len(parts) == 0 || parts.Joined(theirs.Level) != theirs.Extent || theirs.Archived {
 			taken = true
 		} else {
-			offers = append(offers, Task{Copy, theirs, peer.ID})
+			offers = append(offers, Task{Kind: Copy, Run: theirs, From: peer.ID})
 		}
 	}
 	return offers, taken
