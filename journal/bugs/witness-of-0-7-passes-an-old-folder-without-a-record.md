@@ -22,7 +22,7 @@ The first idea was to apply that from version 8 on. But the version is in the da
 ## Cost
 
 An upgrade now needs the record, or else a leader to catch up from. A lone server, or a majority that restarts together, needs a vouch if it comes with a witness and no record,
-as from release 0.6.0 or from `no_record`. One that has `no_record` before and after is not affected, and nothing can show that its witness is old.
+as from release 0.4.0 or from `no_record`. One that has `no_record` before and after is not affected, and nothing can show that its witness is old.
 
 ## Test
 

@@ -109,6 +109,33 @@ func TestAnEarlierReleasesWitnessExcusesNoMissingRecord(t *testing.T) {
 	}
 }
 
+func TestARecordOfMembersIsAllThatTheWitnessOfRelease050Needs(t *testing.T) {
+	for _, c := range []struct {
+		witnessBytes int64
+		removed      []string
+		trusted      bool
+	}{
+		{epochLineAt, []string{ackedName}, true},
+		{epochLineAt, []string{ackedName, recordName}, false},
+		{epochLineAt + epochLineSize, []string{ackedName}, false},
+	} {
+		w := recordingWorld(t, 1)
+		s := w.leader()
+		s.kill()
+		file, err := s.witness.Open(witnessName)
+		w.must(err)
+		w.must(errors.Join(file.Truncate(c.witnessBytes), file.Close(), s.witness.Remove(recordedName)))
+		for _, name := range c.removed {
+			w.must(s.record.Remove(name))
+		}
+		core, d, err := Open(CoreConfig{ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Record: s.record, Nonce: 1, Proposer: s})
+		if w.must(err); core.sure() != c.trusted {
+			t.Errorf("with %+v, its doubt is %q", c, core.trust.doubt)
+		}
+		w.must(d.Close())
+	}
+}
+
 func TestOnlyTheWitnessesOwnRunCanHaveGivenUpARecord(t *testing.T) {
 	for _, ranWithout := range []bool{false, true} {
 		w := recordingWorld(t, 1)

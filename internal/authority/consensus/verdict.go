@@ -110,7 +110,8 @@ func (e evidence) recordKnowsMore() bool {
 	w, r := e.witness, e.record
 	switch a := r.acked; {
 	case a == nil:
-		return r.damaged || r.kept && e.hadRecord && r.unread() == nil || r.members.GetIndex() > max(w.last.index, e.log.last().index)
+		neverHadIt := r.members != nil && !w.epoch.known // release 0.5.0 wrote this witness, and recorded only the members
+		return r.damaged || r.kept && e.hadRecord && !neverHadIt && r.unread() == nil || r.members.GetIndex() > max(w.last.index, e.log.last().index)
 	case a.Run == 0: // a halt has cleared it, and the witness of that time
 		return true
 	case a.Run == w.Run, a.epoch.isLeftBy(e.epochs):
