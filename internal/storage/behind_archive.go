@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 const (
 	// A run is overdue this long after it fell due. The archiver hurries sooner.
 	overdueAfter, uploadsHurryAfter = 2 * time.Minute, 20 * time.Second
-	// Not every node sees uploads fail. The archive counts as down if it has taken no run for as long as the largest takes at 10 MB/s.
+	// Nodes tell each other of uploads that fail. Even with none, the archive counts as down if it has taken no run for as long as the largest takes at 10 MB/s.
 	archiveStandsAfter = 35 * time.Minute
 )
 
@@ -41,7 +42,8 @@ func (s *set) noteArchiveLag(stock *plan.Stock) {
 	if n := len(stock.Committed); n > 0 && stock.Committed[n-1].Through != lag.committed {
 		lag.committed, lag.movedAt = stock.Committed[n-1].Through, now
 	}
-	moves := lag.committed > 0 && now.Sub(lag.movedAt) < archiveStandsAfter
+	moves := lag.committed > 0 && now.Sub(lag.movedAt) < archiveStandsAfter &&
+		!slices.ContainsFunc(s.watcher.peerViews(now), func(p plan.Peer) bool { return p.UploadsFail })
 	s.mu.Unlock()
 	late := moves && !s.archiver.Down() && !s.problems.any(archiving, fetching) && stock.Overdue(uploadsHurryAfter) > 0
 	var overdue, free int64
