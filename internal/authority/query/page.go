@@ -51,7 +51,9 @@ type flow struct {
 func (a Call) InTurn(kind protowire.Number, work func(context.Context) error) error {
 	f := flow{door: a.door, caller: a.caller, kind: kind}
 	if a.ofGroup != "" {
-		f = flow{group: a.ofGroup}
+		if f = (flow{group: a.ofGroup}); a.class == turns.History {
+			a.class = turns.LateGroups
+		}
 	}
 	if a.admitting == nil {
 		return a.reading.DoAs(a.ctx, a.class, f, work)

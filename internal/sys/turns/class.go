@@ -13,10 +13,12 @@ const (
 	Live
 	// History is the pages of other feeds, and of long reads.
 	History
+	// LateGroups is the History of consumer groups. One that has fallen behind must outrun its writers to get back, whoever else reads.
+	LateGroups
 )
 
 // A class's time counts so many times over. History thus gets a quarter of the slots beside another class that could use them all.
-var costs = [...]time.Duration{Queries: 1, Live: 1, History: 3}
+var costs = [...]time.Duration{Queries: 1, Live: 1, History: 3, LateGroups: 3}
 
 // liveLag is longer than a share takes to move from a dead consumer, so that an ordinary fault leaves a group among the live readers.
 const liveLag = 15 * time.Second

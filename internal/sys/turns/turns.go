@@ -85,7 +85,7 @@ func (s *Scheduler[K]) DoAs(ctx context.Context, c Class, name K, work func(cont
 	f.turns++
 	s.mu.Unlock()
 	t := &turn[K]{Scheduler: s, flow: f, nested: ctx.Value(turnInContext{}) != nil}
-	if c == History {
+	if c == History || c == LateGroups {
 		t.pacer = priority.NewPacer(nil)
 	}
 	defer func() {
@@ -239,7 +239,7 @@ func step(ctx context.Context, expected bool, wait func() error) error {
 type turn[K comparable] struct {
 	*Scheduler[K]
 	flow    *flow
-	pacer   *priority.Pacer // of History
+	pacer   *priority.Pacer // of History and LateGroups
 	nested  bool
 	running bool
 	hasRun  bool
