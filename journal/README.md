@@ -152,6 +152,7 @@ The last column marks each entry whose design has been replaced since.
 | [local-work-first](local-work-first.md) | What goes on while the archive is down or silent | |
 | [into-the-archive](into-the-archive.md) | Who uploads a merged run, who reads it, and how those steps overlap | |
 | [scheduling-merges](scheduling-merges.md) | A standing queue of merges, slots by cores, who steps in, and a slow archive as a backlog | |
+| [the-leaders-link](the-leaders-link.md) | Why feeds that were behind gathered at the leader, and when the leader sorts a window in place of copying it | |
 | [keeping-up-with-the-archive](keeping-up-with-the-archive.md) | Why the archive fell behind at full size, and what bounds each target for age | In part, by [scheduling-merges](scheduling-merges.md): how many merges run at once |
 | [upkeep-on-separate-machines](upkeep-on-separate-machines.md) | The rate at which merging and archiving keep up with a machine for each server, and where the time goes | |
 | [a-year-of-objects](a-year-of-objects.md) | Writing, listing and expiring a year of history, with its roofline, and what still grows | |

@@ -25,6 +25,9 @@ A feed is live while it is under 15 s behind, which outlasts the takeover of a s
 
 Two smaller changes came with it. A page's compression now gives way between its pieces, and a page of history offers its core to other threads, as a merge does.
 
+**Groups that are far behind later got a fourth class,** which counts like history. As one flow among five busy readers of history, such a group got 10 of 60 turns on virtual time. That is two thirds of a slot of four, where it needs over one.
+It now gets half. Those readers lose two fifths of their time meanwhile, and a live feed beside both classes has three fifths of the slots where it had three quarters. This was not timed on real processes.
+
 ## What each gains
 
 The scenario at 90,000 events/s on six cores, with one slot for each server, five shares of read-back at an age of 25 s, and data in memory. One run each.
@@ -61,5 +64,5 @@ Beside a group that catches up in `bench/catchup`, on the same cores and with on
 - **The machine is full.** The nodes take 15.7 of its 32 hardware threads and the fleet 8.7, before the group's consumers and the lab, which checks 1.5 million events a second.
   The appends' p99 rises from 13 ms to about 100 between the tenth and the twentieth second, when merges and the read-back both begin. These runs cannot tell the two apart. The lag counts from when an event was due, so it includes that wait.
 - **Readers may still take half of a server's cores** when the servers share theirs with everything else. Slowing history further there would let retention overtake it.
-- **A group that does fall 15 s behind is one reader of history among the others,** and beside five busy ones it may not get back.
+- **Groups that are over 15 s behind share one class.** One that has fallen behind may not get back beside several that replay history. A storage node outside the servers does not know groups from other readers.
 - Short reads of archived events count as queries, so thousands of those compete with short reads of recent ones.

@@ -51,7 +51,7 @@ Two nodes can still begin one group in the same half second. Both then see that,
 
 **A slow archive is a backlog, and a dead one is not.** The archiver hurries once a run has been due for 20 s. The status names the set once some run has been ten minutes overdue for ten minutes.
 Doors slow down only once overdue runs take as much of the disk as is still free, and then settle at the archive's pace. To brake by the count of runs, as for merging, would have made a slow bucket worse for writers than a dead one.
-A node asks for no brake while it sees the archive fail, or after that has taken no run for 35 minutes. What piled up in an outage slows nobody afterwards.
+A node asks for no brake while it sees the archive fail or a peer says that its uploads do, or after that has taken no run for 35 minutes. What piled up in an outage slows nobody afterwards.
 
 **A group of 256 windows is not merged both ways.** A node saves up two such groups. One that has yet to copy the first merges the third in sixteens, while the node that made the first would have saved it up and merged it again.
 So a node gives up saving a group of which a peer has merged a part. We found this on paper, and only a unit test has shown it.
@@ -97,6 +97,6 @@ It has no network and no sealing, so it tests the rules and predicts no rate.
 
 ## What is left
 
-- A follower does not see the leader's uploads fail. If only writes fail, and overdue runs already take half of the room, doors may stay slowed for up to 35 minutes.
-- **The leader's link bounds the rate.** It copies 96 bytes of windows for each event, which it could sort itself for about 0.9 of a core at a million events/s. A node could do so once a window has waited long, although a peer offers it. That was not built.
+- While the cluster is at version 7, a follower does not hear that the leader's uploads fail. If only writes fail, and overdue runs already take half of the room, doors may stay slowed for up to 35 minutes.
+- **The leader's link bounded the rate** in the last run. [Two later changes](the-leaders-link.md) take windows and feeds off it.
 - [A node that is too slow to copy](bugs/node-that-cannot-merge-piles-up-runs.md) still piles up runs.

@@ -401,6 +401,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 - [A rewound group took 40 s for a page, since reads of the disk held the readers' turn](a-read-of-the-disk-holds-the-readers-turn.md)
 - [A set that was down stopped feeds whose streams had never been in it](dead-set-stops-feeds-of-other-sets.md)
+- [A group that had fallen behind was one among the readers of history](late-group-is-one-among-the-readers-of-history.md)
 - [Hung reads kept all of a server's turns](hung-reads-keep-all-of-a-servers-turns.md)
 - [A read that hung on a server's disk was never given up](read-on-a-hung-disk-is-never-given-up.md)
 - [A read waited for a silent set that had none of its events](read-waits-for-a-silent-set-it-does-not-need.md)
@@ -855,6 +856,7 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 - [One burst kept all later runs from their second merge](burst-keeps-later-runs-from-merging.md)
 - [Events that compress well stopped appends on a disk that was nearly empty](compressible-events-stop-appends-on-an-empty-disk.md)
 - [Failed syncs used up a storage node's open files](failed-syncs-use-up-a-storage-nodes-open-files.md)
+- [An archive that refused writes passed for a slow one](failing-uploads-pass-for-a-slow-archive.md)
 - [The last few appends kept a follower below its reserve](last-appends-keep-a-follower-below-its-reserve.md)
 - [The log stopped for lack of an inode](log-stops-for-lack-of-an-inode.md)
 - [A merge of events with subjects filled the disk, over and over](merge-of-events-with-subjects-fills-the-disk.md)

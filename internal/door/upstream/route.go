@@ -20,7 +20,7 @@ type route struct {
 	// forAppends prefers the door's own server and then the leader, so that appends depend on no further node.
 	forAppends bool
 	// feed says that the query is for a feed's pages, and behind that the feed's last page did not catch up. Such a feed
-	// needs a server's cores and link for a long time, and does not mind a moment's wait. See journal/readers-that-catch-up.md.
+	// needs a server's cores and link for a long time, and does not mind a moment's wait. See journal/the-leaders-link.md.
 	feed, behind bool
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // The leader has no turn at sorting, and the fullest link. So once its copies are late, it makes a peer's run again from
-// its own bundles. The result counts as fetched, and is checked as such. See journal/scheduling-merges.md.
+// its own bundles. The result counts as fetched, and is checked as such. See journal/the-leaders-link.md.
 
 // findRemakable finds the windows whose runs peers offer and the node lacks, if those are more than in a set that keeps up.
 func (p *planner) findRemakable() {
