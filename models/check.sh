@@ -118,11 +118,6 @@ for flaw in NO_SYNC TRUST_LISTED LOOK_ONCE; do
   expect unsafe collect FLAW=$flaw
 done
 
-expect safe sent FLAW=NONE
-for flaw in ONLY_SUMS SENDER_TRUSTS READ_OUTLASTS; do
-  expect unsafe sent FLAW=$flaw
-done
-
 expect safe patch FLAW=NONE
 for flaw in TRUST_COPY TELL_SUM OVERWRITE NO_ABORT; do
   expect unsafe patch FLAW=$flaw

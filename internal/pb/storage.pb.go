@@ -1428,10 +1428,6 @@ type RunList struct {
 	Short bool `protobuf:"varint,7,opt,name=short,proto3" json:"short,omitempty"`
 	// Its ledger is sealed through this index.
 	Sealed uint64 `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// From version 8: it uploads its merged runs once they are due, so the others need neither copy nor upload them.
-	Sends bool `protobuf:"varint,9,opt,name=sends,proto3" json:"sends,omitempty"`
-	// The names of the runs that it has so uploaded, and that wait for the leader's check.
-	Sent []string `protobuf:"bytes,10,rep,name=sent,proto3" json:"sent,omitempty"`
 	// From version 8: its uploads fail, so slowing writers would not help the archive.
 	UploadsFail bool `protobuf:"varint,11,opt,name=uploads_fail,json=uploadsFail,proto3" json:"uploads_fail,omitempty"`
 	// The last recovery that its folder has entered, or 0.
@@ -1525,20 +1521,6 @@ func (x *RunList) GetSealed() uint64 {
 		return x.Sealed
 	}
 	return 0
-}
-
-func (x *RunList) GetSends() bool {
-	if x != nil {
-		return x.Sends
-	}
-	return false
-}
-
-func (x *RunList) GetSent() []string {
-	if x != nil {
-		return x.Sent
-	}
-	return nil
 }
 
 func (x *RunList) GetUploadsFail() bool {
@@ -1997,7 +1979,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1b\n" +
 	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\x12\x1a\n" +
-	"\bunjudged\x18\x05 \x01(\bR\bunjudged\"\xc2\x02\n" +
+	"\bunjudged\x18\x05 \x01(\bR\bunjudged\"\x98\x02\n" +
 	"\aRunList\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x12\n" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
@@ -2006,10 +1988,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12!\n" +
 	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\x12\x14\n" +
 	"\x05short\x18\a \x01(\bR\x05short\x12\x16\n" +
-	"\x06sealed\x18\b \x01(\x04R\x06sealed\x12\x14\n" +
-	"\x05sends\x18\t \x01(\bR\x05sends\x12\x12\n" +
-	"\x04sent\x18\n" +
-	" \x03(\tR\x04sent\x12!\n" +
+	"\x06sealed\x18\b \x01(\x04R\x06sealed\x12!\n" +
 	"\fuploads_fail\x18\v \x01(\bR\vuploadsFail\x12\x15\n" +
 	"\x05epoch\x18\xfa\x01 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04zone\x18( \x01(\tR\x04zone\"\xe1\x06\n" +

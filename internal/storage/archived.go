@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"math"
-	"slices"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
@@ -14,10 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 func newPlaces(cfg *Config) (*archiver.Places, error) {
@@ -118,41 +113,4 @@ func (a archivedSet) askAbout(ctx context.Context, peer *pb.Member, call rpc.Cal
 func (a archivedSet) AskErased(ctx context.Context, peer *pb.Member) (uint64, error) {
 	_, list, err := a.s.ask(ctx, peer, new(pb.ListRuns))
 	return list.GetErasedDisks(), err
-}
-
-// MaySend keeps a follower's uploads to the calm case, in which the leader is one of the members.
-func (a archivedSet) MaySend() bool {
-	s := a.s
-	state := s.layout.Load().state
-	members, _ := nodesOf(state)
-	return state.GetSpared() != s.cfg.ID && slices.Contains(members, state.GetSpared()) && len(state.GetNext()) == 0 &&
-		state.GetErasure().GetIndex() == state.GetErasure().GetDone() && s.cfg.Net.Versions().Current() >= version.V8
-}
-
-func (a archivedSet) Senders(ctx context.Context, after uint64) (senders []archiver.Sender) {
-	s := a.s
-	s.mu.Lock()
-	up := s.watcher.peerViews(s.cfg.Clock.Now())
-	s.mu.Unlock()
-	for _, peer := range s.peers() {
-		if !slices.ContainsFunc(up, func(p plan.Peer) bool { return p.ID == peer.GetId() && (p.Sends || len(p.Sent) > 0) }) {
-			continue
-		}
-		if view, _, err := s.ask(ctx, peer, &pb.ListRuns{After: after, Through: math.MaxUint64}); err == nil {
-			sender := archiver.Sender{Before: view.ID < s.cfg.ID, Sent: view.Sent}
-			if view.Sends {
-				sender.Runs = view.Runs
-			}
-			senders = append(senders, sender)
-		}
-	}
-	return senders
-}
-
-func (a archivedSet) Compare(ctx context.Context, info run.Info, object io.ReaderAt) error {
-	index, err := run.Open(info, object)
-	if err != nil {
-		return err
-	}
-	return a.s.compareOffer(ctx, candidate{info: info, Reader: index, blocks: object, inObject: true})
 }

@@ -70,7 +70,7 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 	hasEvents := func(r catalog.Run) bool { return !r.Archived && r.Events > 0 }
 	for _, d := range drafts {
 		if d.Archived && d.Events > 0 && slices.ContainsFunc(s.catalog.Runs().Overlap(d.After, d.Through), hasEvents) {
-			if err := s.archiver.CheckTakesOver(s.ctx, d.Info); err != nil {
+			if err := s.archiver.CheckHolds(s.ctx, d.Info); err != nil {
 				s.trustParts(d)
 				return err
 			}

@@ -185,7 +185,7 @@ func (m *merger) look() {
 		}
 		q.due[whole], g.Wait = g, m.view.Look(whole, g.Wait, passed)
 		if !q.isBusyWith(whole) {
-			groups = append(groups, plan.Group{Parts: parts, Whole: whole, Number: hash(whole.Through), Leaves: stock.Leaves(parts), Wait: g.Wait})
+			groups = append(groups, plan.Group{Parts: parts, Whole: whole, Number: hash(whole.Through), Wait: g.Wait})
 		}
 	}
 	q.lookedAt, m.ready = now, m.view.Merges(groups)

@@ -51,7 +51,7 @@ func (s *set) rewriteAs(ctx context.Context, w rewriting) (written run.Info, _ e
 		}); err != nil {
 			return err
 		}
-		if err := withDraft(draft, func(made candidate) error { return s.compareParts(ctx, made, w, false) }); err != nil {
+		if err := s.checkDraft(ctx, draft, w, func(*run.Contents, *catalog.Handle) {}); err != nil {
 			draft.Discard()
 			return err
 		}
@@ -98,67 +98,42 @@ func raiseCuts(cuts []run.Cut, fanIn int) {
 	}
 }
 
-// candidate is a run that is to replace others: a draft, or an object that a peer has uploaded.
-type candidate struct {
-	info run.Info
-	*run.Reader
-	blocks io.ReaderAt
-	// inObject says that it can only be read from start to end.
-	inObject bool
-}
-
-func withDraft(d *catalog.Draft, check func(candidate) error) error {
+// checkDraft compares a draft with the runs that it is to replace. allow may change what is expected.
+func (s *set) checkDraft(ctx context.Context, d *catalog.Draft, w rewriting, allow func(*run.Contents, *catalog.Handle)) error {
 	h, err := d.Hold()
 	if err != nil {
 		return err
 	}
 	defer h.Release()
-	return check(candidate{info: d.Info, Reader: h.Reader, blocks: h.File})
-}
-
-// compareParts holds a run against those that it is to replace. A peer may have merged them in several steps.
-func (s *set) compareParts(ctx context.Context, made candidate, w rewriting, byPeer bool) error {
 	check := func(bySum bool) error {
 		return s.withContents(ctx, w, func(c run.Contents) error {
-			if byPeer {
-				c.Header, c.Cuts = made.Header(), made.Cuts()
-			}
-			if made.inObject {
-				c.Helpers = 0
-			}
-			if !bySum {
+			if allow(&c, h); !bySum {
 				c.EventSum = 0
 			}
-			return made.Check(ctx, made.blocks, c)
+			return h.Check(ctx, h.File, c)
 		})
 	}
-	// One way unpacks what the run has dropped of its parts, and the other what it has kept.
-	err := check(w.through == nil && 2*int64(made.info.Events) > w.parts.Events())
-	if errors.Is(err, run.ErrSumDiffers) {
+	// One way unpacks what the draft has dropped of its parts, and the other what it has kept.
+	if err = check(w.through == nil && 2*int64(d.Events) > w.parts.Events()); errors.Is(err, run.ErrSumDiffers) {
 		err = check(false)
 	}
 	if errors.Is(err, run.ErrDiffers) {
-		s.problems.logger.Error("a run does not hold its parts' events, so a node's memory or disk may be faulty", "run", made.info.Name(), "error", err)
+		s.problems.logger.Error("a run does not hold its parts' events, so a node's memory or disk may be faulty", "run", d.Name(), "error", err)
 	}
 	return err
 }
 
-// checkOffer is compareOffer for a copy on the disk.
+// checkOffer compares a peer's merged run with this node's parts of it. If those cannot be read, its checksums must do.
 func (s *set) checkOffer(ctx context.Context, d *catalog.Draft) error {
-	return withDraft(d, func(made candidate) error { return s.compareOffer(ctx, made) })
-}
-
-// compareOffer compares a peer's merged run with this node's parts of it. If those cannot be read, its checksums must do.
-func (s *set) compareOffer(ctx context.Context, made candidate) error {
-	info := made.info
-	parts := s.settled().Overlap(info.After, info.Through)
-	if len(parts) == 0 || parts.Joined(info.Level) != info.Extent || slices.ContainsFunc(parts, func(r catalog.Run) bool { return r.Archived || r.Info == info }) {
-		return made.Verify(ctx, made.blocks)
+	parts := s.settled().Overlap(d.After, d.Through)
+	if len(parts) == 0 || parts.Joined(d.Level) != d.Extent || slices.ContainsFunc(parts, func(r catalog.Run) bool { return r.Archived }) {
+		return d.Verify(ctx)
 	}
-	// The peer may know of later trims.
-	err := s.compareParts(ctx, made, rewriting{parts: parts, level: info.Level, first: func(wire.ShardID) wire.Seq { return 0 }}, true)
-	if failed, ok := errors.AsType[*run.Error](err); ok && failed.Run != info {
-		return made.Verify(ctx, made.blocks)
+	// The peer may know of later trims, and may have merged the parts in several steps.
+	w := rewriting{parts: parts, level: d.Level, first: func(wire.ShardID) wire.Seq { return 0 }}
+	err := s.checkDraft(ctx, d, w, func(c *run.Contents, h *catalog.Handle) { c.Header, c.Cuts = h.Header(), h.Cuts() })
+	if failed, ok := errors.AsType[*run.Error](err); ok && failed.Run != d.Info {
+		return d.Verify(ctx)
 	}
 	return err
 }

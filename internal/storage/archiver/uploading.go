@@ -33,8 +33,6 @@ type lastUploads struct {
 // upload is one of a round's. It is stored only after the one before it, so that each object begins where an earlier one ends.
 type upload struct {
 	catalog.Run
-	// byPeer says that a peer has stored it, and afterPeer that it must wait for a peer to store the run before it.
-	byPeer, afterPeer bool
 	// sent is closed once the object is stored, or will not be.
 	sent   chan struct{}
 	stored bool
@@ -43,16 +41,12 @@ type upload struct {
 
 var errOutOfTurn = errors.New("the run before it was not uploaded")
 
-// uploadDue uploads the runs that are due, oldest first. For the node that leads, it also checks those that its peers have uploaded.
-// It then returns the names of those that may be committed, even if another has failed.
-func (ar *Archiver) uploadDue(ctx context.Context, archived catalog.Runs, lead bool) (names []string, err error) {
+// uploadDue uploads the runs that are due, oldest first. It returns the names of those that may be committed, even if another has failed.
+func (ar *Archiver) uploadDue(ctx context.Context, archived catalog.Runs) (names []string, err error) {
 	var uploads []*upload
 	var tasks sync.WaitGroup
 	var failed atomic.Bool
 	passed, began, room := ar.uploads.offered, ar.cfg.Clock.Now(), make(chan struct{}, uploadsAtOnce)
-	if !lead {
-		passed = ar.sending.list()
-	}
 	if ar.uploads.failed {
 		room = make(chan struct{}, 1)
 	}
@@ -60,20 +54,17 @@ func (ar *Archiver) uploadDue(ctx context.Context, archived catalog.Runs, lead b
 		if room <- struct{}{}; failed.Load() || len(uploads) > 0 && ar.cfg.Clock.Now().Sub(began) >= uploadsFor {
 			break
 		}
-		var u *upload
+		u, due := &upload{sent: make(chan struct{})}, false
 		if err = ar.set.Attempt(ctx, func() (err error) {
-			u, err = ar.nextDue(ar.sendersNow(ctx, archived), passed, lead)
+			u.Run, due, err = ar.nextDue(archived, passed)
 			return err
-		}); u == nil {
+		}); !due {
 			break
 		}
 		inTurn := turn
-		if u.sent = make(chan struct{}); !u.byPeer {
-			turn = u.awaitStored
-		}
-		uploads, passed = append(uploads, u), append(passed, u.Info)
+		uploads, passed, turn = append(uploads, u), append(passed, u.Info), u.awaitStored
 		tasks.Go(func() {
-			if u.err = ar.carryOut(ctx, u, inTurn, lead); u.err != nil {
+			if u.err = ar.carryOut(ctx, u, inTurn); u.err != nil {
 				failed.Store(true)
 			}
 			<-room
@@ -82,7 +73,7 @@ func (ar *Archiver) uploadDue(ctx context.Context, archived catalog.Runs, lead b
 	tasks.Wait()
 	ar.uploads = lastUploads{failed: failed.Load()}
 	for _, u := range slices.Backward(uploads) {
-		if u.err == nil && u.stored && lead {
+		if u.err == nil && u.stored {
 			names, ar.uploads.offered = append(names, u.Name()), append(ar.uploads.offered, u.Info)
 		} else if !errors.Is(u.err, errOutOfTurn) {
 			err = cmp.Or(u.err, err)
@@ -99,83 +90,53 @@ func (u *upload) awaitStored() error {
 	return nil
 }
 
-// carryOut is Upload in its turn, but a follower leaves the reading to the node that leads. A run that has been replaced meanwhile waits for the next round.
-func (ar *Archiver) carryOut(ctx context.Context, u *upload, awaitTurn func() error, lead bool) error {
-	if u.stored = u.byPeer; u.byPeer {
-		return ar.checkSent(ctx, u.Info)
-	} else if !lead {
-		ar.sending.begin(ar.set.ServiceMilli(), u.Bytes)
-	}
-	inTurn := archive.InTurn(ctx, func() error {
-		if err := awaitTurn(); err != nil || !u.afterPeer {
-			return err
-		}
-		return ar.awaitPeer(ctx, u.After)
-	})
+// carryOut is Upload in its turn. It leaves a run that has been replaced meanwhile to the next round.
+func (ar *Archiver) carryOut(ctx context.Context, u *upload, awaitTurn func() error) error {
 	var unchecked bool
 	err := ar.set.Attempt(ctx, func() (err error) {
 		if ar.cfg.Catalog.Has(u.Run) {
-			unchecked, err = ar.putUnlessHeld(inTurn, u.Run)
+			unchecked, err = ar.putUnlessHeld(archive.InTurn(ctx, awaitTurn), u.Run)
 			u.stored = err == nil
 		}
 		return err
 	})
-	if close(u.sent); u.stored && !lead {
-		ar.sending.add(ar.set.ServiceMilli(), u.Info)
-	} else if u.stored && unchecked {
+	if close(u.sent); err == nil && unchecked && u.stored {
 		err = ar.CheckHolds(ctx, u.Info)
 	}
 	return err
 }
 
-// nextDue returns the oldest run that is due, or nil. It leaves out some that are on their way to a commit.
-func (ar *Archiver) nextDue(peers senders, passed []run.Info, lead bool) (*upload, error) {
-	settled, archived := ar.set.Settled(), peers.archived
-	for _, info := range peers.sent {
-		if parts := settled.Overlap(info.After, info.Through); lead && !slices.Contains(passed, info) && len(parts) > 0 && parts.Joined(info.Level) == info.Extent {
-			return &upload{Run: catalog.Run{Info: info}, byPeer: true}, nil
-		}
-	}
-	for _, r := range settled {
+// nextDue returns the oldest run that is due, but for some that are on their way to a commit.
+func (ar *Archiver) nextDue(archived catalog.Runs, passed []run.Info) (_ catalog.Run, due bool, _ error) {
+	for _, r := range ar.set.Settled() {
 		if r.Archived || r.Level < Level || slices.Contains(passed, r.Info) {
 			continue
 		}
 		a, rewritten := archived.Next(r.After)
-		if rewritten && !improves(r.Info, a.Info) || !lead && !isNew(r.Info, archived) || peers.seeTo(r.Info, lead) {
+		if rewritten && !improves(r.Info, a.Info) {
 			continue
 		} else if !ar.set.MayShare(ar.state().GetErasure().GetDisks(), r) {
-			ar.sending.rest(ar.set.ServiceMilli())
 			break // the node has come back with an old disk
 		}
 		h, err := ar.header(r)
-		if err != nil {
-			return nil, err
-		}
-		before, _ := archived.Next(r.After - 1)
-		age := time.Duration(ar.set.ServiceMilli()-h.EndMilli) * time.Millisecond
-		switch {
 		// What takes an object's place is due at any age, since an erasure may wait for that object to go.
-		case rewritten || slices.ContainsFunc(ar.unsound, r.Supersedes):
-		case age < ar.cfg.KeepLocal:
-			return nil, nil
-		case r.After == catalog.Origin || before.Through == r.After || anyEndsAt(passed, r.After):
-		case !lead && peers.leadUpTo(r.After, passed):
-			return &upload{Run: r, afterPeer: true}, nil
-		case age < ar.cfg.KeepLocal+outOfTurnWait:
-			return nil, nil
-		}
-		return &upload{Run: r}, nil
+		replaces := rewritten || slices.ContainsFunc(ar.unsound, r.Supersedes)
+		return r, err == nil && (replaces || h.EndMilli <= ar.set.ServiceMilli()-ar.dueAge(r, archived, passed).Milliseconds()), err
 	}
-	return nil, nil
-}
-
-func anyEndsAt(runs []run.Info, index uint64) bool {
-	return slices.ContainsFunc(runs, func(r run.Info) bool { return r.Through == index })
+	return catalog.Run{}, false, nil
 }
 
 // outOfTurnWait is how much longer a run waits if the one before it has yet to be merged and archived. An object that begins where
 // a committed one ends can be used even if the disks are lost before its own commit. See journal/bugs/accept-loss-refuses-an-uncommitted-object.md.
 const outOfTurnWait = time.Minute
+
+func (ar *Archiver) dueAge(r catalog.Run, archived catalog.Runs, passed []run.Info) time.Duration {
+	endsThere := func(before run.Info) bool { return before.Through == r.After }
+	if before, _ := archived.Next(r.After - 1); r.After == catalog.Origin || endsThere(before.Info) || slices.ContainsFunc(passed, endsThere) {
+		return ar.cfg.KeepLocal
+	}
+	return ar.cfg.KeepLocal + outOfTurnWait
+}
 
 // Upload sees to it that the archive holds a run.
 func (ar *Archiver) Upload(ctx context.Context, r catalog.Run) error {
@@ -203,7 +164,6 @@ func (ar *Archiver) putUnlessHeld(ctx context.Context, r catalog.Run) (sent bool
 
 // Put is the step of Upload that sends the bytes.
 func (ar *Archiver) Put(ctx context.Context, r catalog.Run) error {
-	ar.compared.Delete(r.Info)
 	h, err := ar.cfg.Catalog.Hold(r)
 	if err != nil {
 		return err

@@ -16,8 +16,6 @@ const (
 	mergeStepIn = 10 * time.Second
 	// It waits only this long for one that is at other groups, and so has no room for this one. The leader always waits in full.
 	mergeHelp = 2 * time.Second
-	// It waits this long for a merged run that a peer uploads, and then copies it after all. See journal/into-the-archive.md.
-	objectPatience = time.Minute
 
 	// A node merges a group for each so many cores, and copies as many beside. Each keeps up to two threads busy.
 	coresPerMerge, maxMerging = 2, 8
@@ -47,8 +45,6 @@ type Group struct {
 	Whole run.Extent
 	// Number decides the order of turns, and is the same on every node.
 	Number uint64
-	// Leaves says that its merged run is due for the archive at once.
-	Leaves bool
 	Wait
 }
 
@@ -75,11 +71,6 @@ func (g Group) isTiny() bool { return g.Parts.Bytes() <= TinyGroup }
 
 func (p Peer) merges(whole run.Extent) bool { return slices.Contains(p.Merging, whole.Through) }
 
-func (p Peer) uploads(g Group) bool {
-	theirs, _ := p.Runs.Next(g.Whole.After)
-	return p.Sends && g.Leaves && theirs.Extent == g.Whole && !theirs.Archived && g.Waited < objectPatience
-}
-
 // Look returns a group's Wait after some more time. A peer that does not keep up is waited for only once.
 func (q *Queue) Look(whole run.Extent, w Wait, passed time.Duration) Wait {
 	w.Waited += max(passed, 0)
@@ -91,10 +82,10 @@ func (q *Queue) Look(whole run.Extent, w Wait, passed time.Duration) Wait {
 	return w
 }
 
-// AtPeers counts the groups that a peer is merging or uploading.
+// AtPeers counts the groups that a peer is merging.
 func (q *Queue) AtPeers(due []Group) (n int) {
 	for _, g := range due {
-		if slices.ContainsFunc(q.Peers, func(p Peer) bool { return p.merges(g.Whole) || p.uploads(g) }) {
+		if slices.ContainsFunc(q.Peers, func(p Peer) bool { return p.merges(g.Whole) }) {
 			n++
 		}
 	}
@@ -134,8 +125,6 @@ func (q *Queue) offersOf(g Group) (offers []Task, taken bool) {
 		theirs, _ := peer.Runs.Next(g.Whole.After)
 		if !theirs.Covers(g.Whole) {
 			continue
-		} else if peer.uploads(g) {
-			return nil, true
 		}
 		// An archived one comes through the ledger. Of a wider one, this node's runs must show that it is of this history.
 		if parts := q.Settled.Overlap(theirs.After, theirs.Through); len(parts) == 0 || parts.Joined(theirs.Level) != theirs.Extent || theirs.Archived {

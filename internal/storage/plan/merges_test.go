@@ -71,7 +71,7 @@ func modelGroup(after uint64, w Wait) Group {
 		return catalog.Run{Info: run.Info{Extent: run.Extent{After: after, Through: after + 1}, Bytes: 150 << 20}}
 	}
 	parts := catalog.Runs{part(after), part(after + 1)}
-	return Group{Parts: parts, Whole: parts.Joined(1), Number: rand.NewPCG(after, 7).Uint64(), Wait: w}
+	return Group{parts, parts.Joined(1), rand.NewPCG(after, 7).Uint64(), w}
 }
 
 // runsOf leaves out the groups that all nodes have merged.
@@ -277,20 +277,5 @@ func TestAGroupThatHasFailedGoesLast(t *testing.T) {
 	merges := q.Merges([]Group{modelGroup(0, Wait{Failed: true}), modelGroup(2, Wait{})})
 	if len(merges) != 2 || merges[0].Failed || !q.HasSlot(merges[0], nil) || q.HasSlot(merges[1], merges[:1]) {
 		t.Errorf("a node with one core would begin %+v", merges)
-	}
-}
-
-func TestARunThatAPeerUploadsIsCopiedOnlyIfThatTakesLong(t *testing.T) {
-	for _, c := range []struct {
-		sends, leaves, copied bool
-		waited                time.Duration
-	}{{sends: true, leaves: true}, {sends: true, copied: true}, {leaves: true, copied: true}, {sends: true, leaves: true, copied: true, waited: objectPatience}} {
-		g := modelGroup(1, Wait{Waited: c.waited})
-		g.Leaves = c.leaves
-		peer := Peer{ID: 2, Able: true, Sends: c.sends, Runs: catalog.Runs{{Info: run.Info{Extent: g.Whole}}}}
-		q := Queue{Self: 1, Members: []uint64{1, 2}, Cores: 1, Settled: g.Parts, Peers: []Peer{peer}}
-		if merges := q.Merges([]Group{g}); len(merges) > 0 != c.copied || c.copied && !merges[0].Copies() {
-			t.Errorf("with %+v, the node would begin %+v", c, merges)
-		}
 	}
 }

@@ -193,8 +193,3 @@ func (s *Stock) SavedUp(runs catalog.Runs) catalog.Runs {
 func (s *Stock) Whole(runs catalog.Runs) []catalog.Runs {
 	return slices.DeleteFunc(s.toMergeOnce(runs), func(group catalog.Runs) bool { return len(group) < s.FanIn*s.FanIn })
 }
-
-// Leaves reports whether the merged run of a group is due for the archive at once.
-func (s *Stock) Leaves(group catalog.Runs) bool {
-	return s.Archives && s.isOlder(group[len(group)-1], s.KeepLocal)
-}
