@@ -54,6 +54,8 @@ Hashing was a matter for the appends. Sixteen parts were hashed at once, with MD
 
 ## The second design: the merger uploads
 
+This one was built, and [taken out again](#why-the-second-design-was-taken-out) before any release. It is kept as [a patch](patches/the-merger-uploads.diff).
+
 From version 8, a follower says in its list that it uploads its merged runs, and names those that it has stored. No peer copies a run that is about to leave. The leader reads the object once, compares it with its own windows as it
 would have compared the copy, and commits it. The other two read the object after the commit, and all three give up their runs through the same gate as before.
 
@@ -67,7 +69,7 @@ Two checks were dropped.
 - **The leader does not read a follower's object a second time,** if it has read all of it within the last minute and has not uploaded that name since. It makes the gate's other checks again.
   What is given up is noticing rot in that minute, which the other two nodes' readings still do. [Patches](erasing-by-patches.md) have the same rule.
 
-`models/sent.pml` lets any node merge, copy and upload at any time, with wrong merges and spoiled uploads. It finds a loss or a wrong commit for each of three rejected rules. The simulation's ordinary seeds reach the whole protocol but for a failed comparison.
+The patch's Spin model, `sent.pml`, lets any node merge, copy and upload at any time, with wrong merges and spoiled uploads. It finds a loss or a wrong commit for each of three rejected rules. The simulation's ordinary seeds reach the whole protocol but for a failed comparison.
 
 | | The first design | The second |
 | --- | --- | --- |
@@ -84,8 +86,29 @@ Two checks were dropped.
 
 The host took more from the first design's machines in the first pair, and up to three cores in the second pair. In that pair neither design was level at 1 million.
 
-We kept the second, since the first cannot fit the leader's link. It costs about 350 lines, two fields of a message, and some 60 more windows on each node, which stay until the commit. [The first](patches/the-leader-uploads.diff) is also what it falls back on.
-An object that is lost after its merger has dropped the run can no longer be put back by a slower peer. That peer keeps its windows, which `set accept-loss` then uses.
+At first we kept the second, since the first cannot fit the leader's link at 1.2 million. It costs about 350 lines, two fields of a message, and some 60 more windows on each node, which stay until the commit.
+
+## Why the second design was taken out
+
+Within an hour, a full-size run and an independent test found three stalls in it. Two of its checks were also weaker than those of release 0.7.0.
+
+| Bug | The rule that was missing |
+| --- | --- |
+| [A new leader stayed in its round as a follower](bugs/new-leader-stays-in-its-round-as-a-follower.md) | No round waits for another node's round |
+| [Two followers waited for each other](bugs/followers-wait-for-each-others-uploads.md) | The same |
+| [One follower set the pace of the archive](bugs/one-follower-sets-the-pace-of-the-archive.md) | The leader can move every run by itself, whatever a follower says |
+| [A slower peer could not put an object back](bugs/slower-peer-cannot-put-an-object-back.md) | A node that has not read the object keeps what can replace it |
+| [The leader gave up its runs on an earlier reading](bugs/leader-gives-up-its-runs-on-an-earlier-reading.md) | The gate reads the object itself, each time |
+
+The first design has all four rules by its shape, since only one node uploads and every node has the run. We worked out what the second would need, and built none of it.
+
+- A follower would begin an upload only once the run before it is stored. That ends the waits, but the two followers would then upload by turns, and one upload at a time was too slow before.
+- The leader would upload any run that it has, and would copy a run soon after it is due. A follower's upload would have to end when its node begins to lead.
+- The leader would read each object twice, and the third node would compare it with its windows. That takes back one of the three passes that were saved, and the comparison's CPU.
+- A peer with only windows would need a way to replace a lost object. Its own merge may have another name, since it may know of other trims.
+
+Each of these costs a part of the gain, and only separate machines could show what is left. So we went back to the first design. **By the table above, that costs between a tenth and a half of the archive's highest rate:**
+25 to 50 MB/s, in place of 45 to 60. At 1.2 million events/s the leader's link is the limit again.
 
 ## Options that were not built
 
@@ -100,11 +123,13 @@ An object that is lost after its merger has dropped the run can no longer be put
 
 - We expected the read-backs to cost much CPU. All four together took 0.5 µs an event, which is less than one comparison. They cost time and bandwidth.
 - We expected one upload at a time to be enough, if all else overlapped it. An upload spends most of its time on eight requests in a row and on the store's joining of the parts.
+- We took the model's "any node may do anything at any time" to cover every timeout and fallback. It did so for safety alone. It had no rounds and no check of progress, so it could not find a stall.
 - The pauses in hashing alone only halved the timer's lateness, since the library's own SHA-256 still ran on every core.
 
 ## What stands in the way
 
-**1.2 million events/s with a level backlog was not reached with this change.** The backlog was level at 0.8 million, and about level at 1 million in the quieter pair.
+**1.2 million events/s with a level backlog was not reached with either design.** The leader makes four passes over each merged run, and at that rate its link has room for one.
+With the second design the backlog was level at 0.8 million, and about level at 1 million in the quieter pair. These were its limits:
 
 - At 1.2 million, no more than three merged runs waited on a node, and the windows piled up instead. Sealing fell behind first, with 14 to 29 unsealed windows, and merging then gave way to it.
 - The leader's link carried 300 MB/s in and 275 out, which is all that those machines have. In a later run with more sorts at once, copies of windows waited for that link at 1 million, and the backlog grew.
