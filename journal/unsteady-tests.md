@@ -30,3 +30,6 @@ With 24 clusters on those four cores a commit took a second, and four tests fail
 `set accept-loss` was refused, with the wrong advice to upgrade that node. These tests were left as they are.
 
 The tests across hosts give their cluster 6 s to come up, since all hosts must agree on the start beforehand. With the disk frozen for the first 7 s, `TestTrimmingAcrossHosts` fails for want of its pool. That was left as it is.
+
+`TestObjectsThatLostEntriesRewroteTakeThePlaceOfThoseThatTheyDeleted` failed once on busy cores, with `no answer from node 1: EOF` right after a restart. A node that has stopped closes its connections a moment later,
+and in that moment it could begin a call. A caller that has heard part of an answer does not dial again. We found that by reading, and 150 more runs did not repeat it. `rpc.Serve` now begins no call once it has ended, which `TestACalleeThatHasEndedBeginsNoCall` shows.

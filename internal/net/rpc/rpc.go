@@ -143,7 +143,7 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 	ShowArrivals(c.frames, clk, func() { _ = c.Send(typeWorking) }) // or else the next read fails too
 	for {
 		t, request, err := c.frames.Next()
-		if err != nil {
+		if err != nil || ctx.Err() != nil { // the connection closes a moment later, and a caller that has heard nothing dials again
 			return
 		}
 		if t == typeWorking {
