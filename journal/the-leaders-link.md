@@ -32,8 +32,24 @@ The new word is sent from version 8 on. Until then a push returns only to a foll
 The leader is late once it lacks more than three runs that peers offer, which at 500,000 events/s takes about 4 s. It then sorts up to three windows at once, and fetches others beside them.
 It does so only with 8 cores or more, and not while it is rated slow or its disk is full. No message, format or rule of deletion changed.
 
+## Measured
+
+These are single runs, on other machines each, whose rate rose from 800,000 to 1.2 million events/s in three minutes. The later one has both changes, and its leader's link carried more, so they do not show what either gains by itself.
+
+| | fd096692 | 4ba3d35c |
+| --- | --- | --- |
+| The leader's cores for feeds | 1.7 to 2.0 | 0.02 |
+| The leader's most unsealed windows | 78 | 25 |
+| Appends in the last minute, events/s | 670,000 to 920,000, under the brake | 1.2 million, with a mean wait of 72 to 118 ms |
+| The group's lag at 800,000 events/s, s | 0.2 to 6 | 0.1 to 0.6 |
+| After 20 s at 900,000 and 40 s at a million | 19 | 18 |
+| At the end | 38, and falling under the brake | **79, and rising** |
+
+**The target is still missed.** At 1.2 million the runs that wait for a merge rose from about 130 to over 200 in a minute, and the group read well under half of what was written.
+
 ## What is left
 
-- Only unit tests had shown either change when this was written. What each gains by itself at full size is not known.
+- **A busy follower serves a feed more slowly than the leader did.** In the last minute's profile the feed ran at one follower alone, which gave it 0.45 of a core. Of its pages, about three waited for a turn and two for the state's lock.
+  A push stays at its follower, so nothing spreads the shares again once they have gathered.
 - The leader still fetches until it is late, so its link stays nearly full at a rate that it just keeps up with.
-- A follower's checks wait for the network too. One follower held 41 windows in that run.
+- A follower's checks wait for the network too. The followers held up to 23 windows.
