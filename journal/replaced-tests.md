@@ -797,3 +797,10 @@ It now demands that such a read succeeds, unless there was an earlier or a guess
 
 An independent reading agreed that the product was right, and found the check **looser in one case.** After an earlier recovery, a stream that was trimmed whole and is not known to have grown since may now get either answer, as one that was not trimmed always could.
 To demand the right one, the simulation must learn each stream's end at the earliest fork.
+
+## An upgrade with no records, and the start across hosts
+
+| Test | Change |
+| --- | --- |
+| `TestAnUpgradeThatKeepsTheWitnessesNeedsNoRecord` | It demanded that a witness passes a folder with no record, which was [a loss](bugs/witness-of-0-7-passes-an-old-folder-without-a-record.md). `TestAnUpgradeWithWitnessesAndNoRecordsNeedsAVouch` demands that each release's servers then wait, and have all their events after a vouch |
+| The lab's four tests across hosts | Their clusters have 20 s to come up before the scenario starts, where they had 6 or 8. One took 8.2 s beside four times more work than cores. No fault, bound or time within a scenario has changed |

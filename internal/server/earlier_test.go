@@ -106,9 +106,19 @@ func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
 }
 
 func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
+	eachKeptNeedsAVouch(t, func(c *oldCluster) { c.revive(true) })
+}
+
+// A witness may be as old as its folder, which only a record could show.
+func TestAnUpgradeWithWitnessesAndNoRecordsNeedsAVouch(t *testing.T) {
+	eachKeptNeedsAVouch(t, func(*oldCluster) {})
+}
+
+// eachKeptNeedsAVouch starts each release's servers with empty records.
+func eachKeptNeedsAVouch(t *testing.T, prepare func(*oldCluster)) {
 	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster", "v7/cluster"}, func(c *oldCluster) {
 		c.newRecords = true
-		c.revive(true)
+		prepare(c)
 		c.check(c.startAll())
 		admin := c.door(0, c.Admin).Admin()
 		c.until("the servers wait", func() bool {
@@ -127,14 +137,6 @@ func TestCopiesFromBeforeTheUpgradeNeedAVouchOnNewMachines(t *testing.T) {
 			return err == nil && status.Health == driftproof.Healthy
 		})
 		c.wantEvents(c.door(0, c.Admin))
-	})
-}
-
-func TestAnUpgradeThatKeepsTheWitnessesNeedsNoRecord(t *testing.T) {
-	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster", "v7/cluster"}, func(c *oldCluster) {
-		c.newRecords = true
-		c.check(c.startAll())
-		c.wantWhole()
 	})
 }
 

@@ -83,7 +83,7 @@ func acrossHosts(t *testing.T, c Credentials) {
 	dir := t.TempDir()
 	shared := Part{
 		Servers: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, Gateways: []string{"127.0.0.4"}, Fleet: []string{"127.0.0.4", "127.0.0.5"},
-		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour, TLS: c,
+		Port: freePorts(t), Start: agreedStart(), Drain: 6 * time.Second, Linger: time.Hour, TLS: c,
 	}
 	records, stop := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error {
 		if part.Self == "127.0.0.3" {
@@ -138,7 +138,7 @@ func TestTrimmingAcrossHosts(t *testing.T) {
 	s.Expect = nil
 	shared := Part{
 		Servers: []string{"127.0.0.1", "127.0.0.1", "127.0.0.2"}, Fleet: []string{"127.0.0.3"},
-		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
+		Port: freePorts(t), Start: agreedStart(), Drain: 6 * time.Second, Linger: time.Hour,
 	}
 	records, stop := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error { return RunPart(ctx, s, part, o) })
 	stop()
@@ -168,7 +168,7 @@ func TestAnArchiveAcrossHosts(t *testing.T) {
 	s.Expect = nil
 	shared := Part{
 		Servers: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, Fleet: []string{"127.0.0.3"}, Self: "127.0.0.1",
-		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
+		Port: freePorts(t), Start: agreedStart(), Drain: 6 * time.Second, Linger: time.Hour,
 	}
 	if err := shared.validate(s); err == nil || !strings.Contains(err.Error(), "--archive") {
 		t.Errorf("a part without an archive gave %v", err)
@@ -205,7 +205,7 @@ func TestStorageSetsAcrossHosts(t *testing.T) {
 	a, b, c := "127.0.0.1", "127.0.0.2", "127.0.0.3"
 	shared := Part{
 		Servers: []string{a, a, a}, Storage: []string{b, c, b, c, b, c, a}, Gateways: []string{b}, Fleet: []string{c},
-		Port: freePorts(t), Start: time.Now().Add(8 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour, TLS: Credentials(t.TempDir()),
+		Port: freePorts(t), Start: agreedStart(), Drain: 6 * time.Second, Linger: time.Hour, TLS: Credentials(t.TempDir()),
 	}
 	if err := shared.TLS.Create(); err != nil {
 		t.Fatal(err)
@@ -233,3 +233,6 @@ func TestStorageSetsAcrossHosts(t *testing.T) {
 		t.Errorf("a merge without one slice gave %v", err)
 	}
 }
+
+// agreedStart leaves a cluster time to come up beside those of the other tests, since the hosts cannot put their start off.
+func agreedStart() time.Time { return time.Now().Add(20 * time.Second).Round(time.Millisecond) }
