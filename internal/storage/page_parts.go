@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -33,9 +34,10 @@ type objectPart struct {
 	byteRange
 	reach int64 // of the feed that asked for it
 
-	done chan struct{} // closed once data or err is set
-	data []byte
-	err  error
+	giveUp context.CancelFunc
+	done   chan struct{} // closed once data or err is set
+	data   []byte
+	err    error
 
 	// These need the lock. expiry is set once it is here.
 	read   bool
@@ -107,10 +109,11 @@ func (all *objectParts) forget(object string) {
 }
 
 // fetchPart keeps no failure for later readers.
-func (s *set) fetchPart(r run.Info, p *objectPart) {
+func (s *set) fetchPart(ctx context.Context, r run.Info, p *objectPart) {
 	defer close(p.done)
+	defer p.giveUp()
 	p.data = make([]byte, p.end-p.offset)
-	_, p.err = s.archiver.Object(archive.Patiently(s.ctx), r, false).ReadAt(p.data, p.offset)
+	_, p.err = s.archiver.Object(archive.Patiently(ctx), r, false).ReadAt(p.data, p.offset)
 	all, isThis := &s.node.parts, func(other *objectPart) bool { return other == p }
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -220,14 +223,16 @@ func (o *scanning) askFor(ranges []byteRange, reach int64) {
 				if !o.node.parts.add(p) {
 					return
 				}
-				go o.fetchPart(o.run, p)
+				ctx, giveUp := context.WithCancel(o.set.ctx)
+				p.giveUp = giveUp
+				go o.fetchPart(ctx, o.run, p)
 			}
 			r.offset = p.end
 		}
 	}
 }
 
-// await returns a part once it is here, and nil for none.
+// await returns a part once it is here, and nil for none. A page that stops waiting ends the request, which may hang, so that its repeat makes another.
 func (o *scanning) await(p *objectPart) (*objectPart, error) {
 	if p == nil {
 		return nil, nil
@@ -237,13 +242,16 @@ func (o *scanning) await(p *objectPart) (*objectPart, error) {
 			select {
 			case <-p.done:
 			case <-o.ctx.Done():
+				p.giveUp()
 			}
 			return o.ctx.Err()
 		}); err != nil {
 			return nil, refusedAside(err)
 		}
 	}
-	if p.err != nil {
+	if errors.Is(p.err, context.Canceled) {
+		return nil, nil
+	} else if p.err != nil {
 		return nil, p.err
 	}
 	return p, nil

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -18,11 +19,18 @@ type metered struct {
 	archive.Bucket
 	bytes        atomic.Int64
 	down, spoils atomic.Bool
+	// hung, if it is set, is told of the next read, which then never ends by itself.
+	hung atomic.Pointer[context.CancelFunc]
 }
 
 func (b *metered) Get(ctx context.Context, name string, data []byte, offset int64) error {
 	if b.down.Load() {
 		return errors.New("the store is down")
+	}
+	if tell := b.hung.Swap(nil); tell != nil {
+		(*tell)()
+		<-ctx.Done()
+		return ctx.Err()
 	}
 	err := b.Bucket.Get(ctx, name, data, offset)
 	if strings.HasSuffix(name, ".run") {
@@ -117,6 +125,27 @@ func TestNoFailureOrWrongByteOfAnObjectIsKeptForLaterPages(t *testing.T) {
 		c.drain(n)
 		c.checkDone(t)
 	}
+}
+
+func TestAPageThatIsAskedForAgainJoinsNoHungRequest(t *testing.T) {
+	t.Parallel()
+	n, bucket := largeObject(t)
+	page := func(ctx context.Context) error {
+		c := newConsumer(n.history)
+		c.t = t
+		_, err := n.node.Set(n.voter.id).Page(ctx, n.latest(), PageQuery{Goal: n.applied.Load(), Match: c.match}, c)
+		return err
+	}
+	must(t, page(t.Context()))
+	n.forgetObjects()
+	first, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	if bucket.hung.Store(&giveUp); page(first) == nil {
+		t.Fatal("a page came without its part")
+	}
+	second, cancel := context.WithTimeout(t.Context(), 15*time.Second) // the hung request has 20 s
+	defer cancel()
+	must(t, page(second))
 }
 
 func TestANodeKeepsABoundedAmountOfParts(t *testing.T) {

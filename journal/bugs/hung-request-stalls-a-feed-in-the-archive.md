@@ -1,0 +1,25 @@
+# One hung request to the bucket stalled a feed for 20 s
+
+## Found by
+
+An independent test of [fetching ahead](../catching-up-from-the-archive.md). No release has the fault.
+
+## How it showed
+
+A feed read from the archive, and the bucket never answered one request. The feed took 22 s, where 0.7.0 took 8. With one request in fifty hung, it took 63 s against 19. No event was wrong.
+
+## Cause
+
+A part that is fetched ahead outlives the page that asked for it. So when the client gave up on a page and asked again, the repeat joined the hung request, and waited for the rest of its 20 s.
+
+## Fix
+
+A page that stops waiting for a part ends its request. Any other page that waited for it reads its bytes directly.
+
+## Cost
+
+Up to 1 MiB is fetched again when a reader withdraws a page that was waiting.
+
+## Test
+
+`TestAPageThatIsAskedForAgainJoinsNoHungRequest` in `internal/storage`.
