@@ -106,7 +106,9 @@ func TestAGroupSplitsEvenlyAndHandsOverWithNoRepeat(t *testing.T) {
 	check(t, c.Admin().PutGroup(ctx, driftproof.Group{Name: "g", Prefix: "scans/", Shares: 3, RebalanceDelay: time.Millisecond}))
 	stopFirst := seen.join(ctx, cluster.Client(longLease))
 	seen.await(3072)
-	if got := slices.Sorted(slices.Values([]int{seen.byShare[0], seen.byShare[1], seen.byShare[2]})); !slices.Equal(got, []int{1023, 1023, 1026}) {
+	seen.mu.Lock()
+	got := slices.Sorted(slices.Values([]int{seen.byShare[0], seen.byShare[1], seen.byShare[2]}))
+	if seen.mu.Unlock(); !slices.Equal(got, []int{1023, 1023, 1026}) {
 		t.Fatalf("the shares got %v events", got)
 	}
 	seen.join(ctx, cluster.Client(longLease))
