@@ -16,6 +16,8 @@ Only `force` may end a wait, since an older sender does not know of it. But the 
 
 A new rule is held against the wider one that its streams had, for the groups that read any of them.
 
+A second independent test passed that in two steps: a narrower size limit first, and then an age limit added to it. So the check now looks outward to the nearest rule that has an age limit.
+
 ## Cost
 
 From version 8, such a call of the API must name the group or set `force`. The command line sends that, after it has said who may be passed.

@@ -111,8 +111,11 @@ func (m *Machine) DeletesMoreOf(id wire.ShardID, rules []*pb.RetentionRule, bySi
 }
 
 // checkWaitsKept refuses a rule whose streams' age limit would no longer wait for a group. Its sender may be too old to know that it waits.
-// old is the rule that it replaces, or else the wider one that it overrides.
+// old is the rule that it replaces, or else the wider one that it overrides. One with no age limit has ended no wait.
 func (m *Machine) checkWaitsKept(old, rule *pb.RetentionRule) error {
+	for old != nil && old.GetMaxAgeMs() == 0 {
+		old = m.ruleAround(old)
+	}
 	rule = m.ruleInEffect(rule)
 	for _, group := range old.GetWaitFor() {
 		g := m.GroupNamed(group)

@@ -184,6 +184,10 @@ func TestANarrowerRuleEndsAWaitOnlyByForce(t *testing.T) {
 		{&pb.RetentionRule{Name: "scans/eu/2", MaxAgeMs: 2000, Force: true}, 0},
 		{&pb.RetentionRule{Name: "scans/eu/3", MaxAgeMs: 2000, WaitFor: []string{"g"}}, 0},
 		{&pb.RetentionRule{Name: "scans/eu/4", MaxBytes: 2000}, 0},
+		{&pb.RetentionRule{Name: "scans/eu/4", MaxBytes: 2000, MaxAgeMs: 2000}, pb.Code_CODE_REFUSED},
+		{&pb.RetentionRule{Name: "scans/eu/5/", IsPrefix: true, MaxBytes: 2000}, 0},
+		{&pb.RetentionRule{Name: "scans/eu/5/a", MaxAgeMs: 2000}, pb.Code_CODE_REFUSED},
+		{&pb.RetentionRule{Name: "scans/eu/4"}, 0},
 		{&pb.RetentionRule{Name: "scans/us/", IsPrefix: true, MaxAgeMs: 2000}, 0},
 	} {
 		command := request(step.rule)
