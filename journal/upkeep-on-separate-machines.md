@@ -15,9 +15,11 @@ The bucket was SeaweedFS. The workers share connections, so the waits are not th
 | The bucket | What each of three servers moved at once, with four streams | What 93bd355b's design then archived |
 | --- | --- | --- |
 | An S3 front on another VM for each server, and three volume servers | 83 to 114 MB/s up, and 86 to 209 down | 26 MB/s, with the slowest of those fronts |
-| The front on the server's own VM, where it takes up to 0.5 of a core, and four to six volume servers | 110 to 115 up, and 170 to 181 down | 35 to 40 MB/s |
+| The front on the server's own VM, where it takes up to 0.5 of a core, and one volume server | 110 to 115 up, and 170 to 181 down | 35 to 40 MB/s |
+| The same with four volume servers | 137 to 175 up, and 241 to 360 down | 22 to 36 MB/s at 800,000 events/s, where merging is the limit |
 
-We began with the first, and changed to the second once the bucket showed in the result.
+The next section calls the first two the slower and the faster bucket, and all later sections have the third. The second was meant to have six volume servers.
+But SeaweedFS put every volume on its master's VM as long as the others had the same port numbers, and we saw that only two runs later.
 
 ## Where the time went before the rebuild
 
