@@ -68,6 +68,7 @@ Each had other machines and other steal, and each build also has changes to the 
 | e425002f, with followers that upload | The same | 800,000, and about 1 million in one run of two | Sealing, with one sort at a time |
 | fd096692 | All | 800,000, with the archive | The copies of windows. The leader's link was full at 215 MB/s each way, where the row above had carried 300 and 275. It also served the group's feed |
 
+In the last two rows the followers uploaded, which was [taken out afterwards](into-the-archive.md#why-the-second-design-was-taken-out).
 In the last run 0.6 to 1.2 sorts were under way, and 3 to 5 copies of windows on each node waited for the network. So the last two changes removed the waits that they were meant to, and have yet to show a higher rate.
 With default windows, 564a6151 fell behind at 1 million events/s, in the copies of windows and in merges that slept. A server's return after 45 s and the appends' p99 beside a cluster with no archive were not timed for this entry.
 

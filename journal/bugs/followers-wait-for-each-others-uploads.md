@@ -25,3 +25,4 @@ The leader's link carries four passes over each merged run, and not one. On sepa
 ## Test
 
 `TestAFollowersRoundEndsWhileItsPeerDoesNothing` and `TestTheLeaderLeavesNoUploadToAFollower` in `internal/storage`. Each fails on one of the two waits that made the cycle.
+The trial that showed it now archives everything within 10 s of the slow spell's end.

@@ -24,4 +24,4 @@ The leader's link carries four passes over each merged run, and not one. On sepa
 
 ## Test
 
-`TestTheLeaderLeavesNoUploadToAFollower` in `internal/storage`.
+`TestTheLeaderLeavesNoUploadToAFollower` in `internal/storage`. The two trials that showed it now end 1 s and 2 s after the last run falls due.
