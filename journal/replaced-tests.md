@@ -804,3 +804,5 @@ To demand the right one, the simulation must learn each stream's end at the earl
 | --- | --- |
 | `TestAnUpgradeThatKeepsTheWitnessesNeedsNoRecord` | It demanded that a witness passes a folder with no record, which was [a loss](bugs/witness-of-0-7-passes-an-old-folder-without-a-record.md). `TestAnUpgradeWithWitnessesAndNoRecordsNeedsAVouch` demands that each release's servers then wait, and have all their events after a vouch |
 | The lab's four tests across hosts | Their clusters have 20 s to come up before the scenario starts, where they had 6 or 8. One took 8.2 s beside four times more work than cores. No fault, bound or time within a scenario has changed |
+
+No independent reader has checked these two changes.
