@@ -69,6 +69,5 @@ All come from reading, unless they say otherwise.
 - Before `upgrade finish`, a bucket that refuses only writes may still slow appends once half of the disks' room is used.
 - Under faults, nodes logged that a bundle or an object was missing, which passed by itself (seen, and not traced).
 - After a mere restart, `set accept-loss` left a gap for a damaged block, and a storage node set a file aside that may have had those events without verdicts (seen once).
-- A seek of a stream of snapshots no longer outdates a trim that is on its way.
 - A group of 1,024 shares read the archive in 52 s, against 45 s on 0.7.0 (seen, on shared cores).
 - Nothing spreads a group's feeds between followers, so all of them can end up at one that is busy (seen once).

@@ -17,6 +17,8 @@ Only a seek outdates the guard's verdict.
 A guard's verdict holds until a command places a reader of that stream. The state counts seeks and creations of groups together, and each group or pool remembers the count
 at its last one. Apply refuses the trim if one with a later count than the guard's reads the stream. That also ends [the starving of trims](seeks-of-other-groups-starve-a-trim.md).
 
+The first fix counted only seeks of groups and blocks. An independent reading saw that a seek of a stream of snapshots also changes what its block needs, so any other seek now counts for every pool with blocks.
+
 A rule's sweep needs nothing of the kind, since a rule can wait only for a group that exists, and that group cannot be deleted.
 
 ## Cost

@@ -83,11 +83,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	}
 	m.noteMove(ids[0], r, whole != nil)
 	m.outdateTrims()
-	if p, _ := m.poolOf(ids[0]); p != nil && p.group != nil {
-		m.notePlaced(p)
-	} else if p != nil {
-		m.notePlaced(p.outer)
-	}
+	m.noteSeekOf(ids[0])
 	return nil
 }
 

@@ -14,9 +14,24 @@ import (
 // Seeks counts those commands from version 8 on.
 func (m *Machine) Seeks() uint64 { return m.seeks }
 
-// notePlaced takes the group or pool that a command has placed, or nil.
+func (m *Machine) noteSeekOf(id wire.ShardID) {
+	switch p, _ := m.poolOf(id); {
+	case p != nil && p.group != nil:
+		m.notePlaced(p)
+	case p != nil && p.outer != nil:
+		m.notePlaced(p.outer)
+	default: // it may be a stream of snapshots, whose block then needs its whole partition
+		for _, p := range m.pools {
+			if p.inner != nil {
+				m.notePlaced(p)
+			}
+		}
+	}
+}
+
+// notePlaced takes the group or pool that a command has placed.
 func (m *Machine) notePlaced(p *pool) {
-	if m.has(notedSeeks) && p != nil {
+	if m.has(notedSeeks) {
 		m.seeks++
 		p.placedAt = m.seeks
 	}
