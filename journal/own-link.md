@@ -88,7 +88,9 @@ since the pause does its job. So did the lower threshold for closing a door. We 
 ## What is left
 
 - A link with a queue of under 20 ms shows only losses. The clients then go over to TCP and dial, and wait about 2 s.
-- A link that cannot carry the events' bytes still suspends leases.
-- If a route grows by 60 ms and the client keeps its door and its path, it pauses for up to 160 ms, ever less over 40 s.
+- A link that cannot carry the events' bytes still suspends leases, and [loses more than in 0.7.0](bugs/link-too-thin-for-the-bytes-costs-more-leases.md).
+- If a route grows by 60 ms and the client keeps its door and its path, it pauses for up to 160 ms, ever less over 40 s. [A step to 250 ms](bugs/route-that-grows-passes-for-a-queue.md) costs 500 ms for four minutes.
+- [Jitter passes for a queue](bugs/jitter-passes-for-a-queue.md).
+- After only one slow answer, a crowd still tries [too few renewals](replaced-tests.md#a-clients-own-link-and-the-doors-that-reopen).
 - A client that sends no appends learns nothing of its link.
 - Counting a session's silence only while the doors were listening is not begun.

@@ -789,6 +789,18 @@ A test that was independent of each change read the tests that it had altered. T
 | The audit's and the lab's trims | They are forced, so they do not pass through the door's guard. The simulation's do |
 | `TestAServerThatWasReplacedUnderItsIDIsUnsure` | The case of a record that two processes share |
 
+## A client's own link, and the doors that reopen
+
+An independent test ran the old tests on the new code, and the new ones on code with a rule taken out.
+
+| Test | Its verdict, and what became of it |
+| --- | --- |
+| `TestKnownBugACrowdOnAFullLinkTriesTooFewRenewals` | **Its replacement was weaker.** `TestACrowdTriesMoreRenewalsOnAFullLinkButNotAtAFullDoor` keeps the threshold, but has four slow trips with Held frames, where the old test has one slow answer and none. The old one still counts only five packets, so it is back beside the new one, with its known issue |
+| `TestWorkersWaitOnlyForAQueueThatRenewalsMake`, `TestADoorReopensSlowlyAndItsWaitingWorkersAskSeldom` and `TestADoorWhoseFewRenewalsAreLateClosesNoOther` | **Weaker, on purpose.** They gained a warm-up, and the old ones fail on the new code. A door no longer closes in the first second of a sudden load, or at 100 to 749 renewals a second. Nothing bounded how late a cold door closes, and the threshold of 750 could be halved with no failure. `TestAColdDoorClosesWithinSevenSeconds` and `TestLateRenewalsCloseADoorFrom750ASecondForItsFirstCore` now pin both |
+| `TestALeaseThatWaitsForRoomGetsItThoughNoReplyComes` | As strict. It fails without the wake-up in `freeSlot` |
+| Two cases in `internal/pace/testdata/sender.txt` | As strict for the new rule. They are still exact, and the far client's buffer still reaches its size, given the credit |
+| `TestLossHalvesWhatIsInFlightAndThenEndsThePath` | As `TestLossesSendAppendsToTheConnectionAndThenEndThePath`, it lost only the halving, which is gone from the code. `TestACrowdsLostDatagramWaitsEverLongerToGoAgain` fails without the pause that replaces it, but only crowds have that pause |
+
 ## A read at the fork of a stream that was trimmed whole
 
 Seed 63 of `TestSeeds` failed once with "a read of named/c from 75 with no mark could skip events". The stream had been trimmed whole before its backup, and 75 was its first number after the only restore, so that read skips nothing.

@@ -170,3 +170,37 @@ func TestAQueueThatOutlastsAnElectionStillClosesTheDoor(t *testing.T) {
 		t.Error("a second's wait passes for the new leader's distance")
 	}
 }
+
+// A door that has just started has no usual load yet, so it cannot tell a fleet from the burst at the end of an outage at once.
+func TestAColdDoorClosesWithinSevenSeconds(t *testing.T) {
+	for _, c := range []struct {
+		Load
+		seconds int
+	}{
+		{Load{Cores: 1, Renewals: 1500, Quickest: soon, Pacing: true}, 7},
+		{Load{Cores: 1, Renewals: 2000, Quickest: soon, Pacing: true}, 5},
+		{Load{Cores: 1, Renewals: 5000, Quickest: soon, Pacing: true}, 2},
+		{Load{Cores: 1, Renewals: 5000, Quickest: longQueue + 2*soon}, 2},
+		{Load{Cores: 2, Renewals: 5000, Quickest: 1500 * time.Millisecond}, 2},
+		{Load{Cores: 8, Renewals: 3000, Quickest: 2 * time.Second}, 3},
+		{Load{Cores: 8, Renewals: 12_000, Quickest: soon, Pacing: true}, 7},
+	} {
+		var a Admission
+		a.OnSecond(Load{Cores: c.Cores, Quickest: soon})
+		if a.pass(c.seconds, c.Load); !a.Closed() || !a.Slower() || a.Admit() == 0 {
+			t.Errorf("a cold door is still open after %d s of %+v", c.seconds, c.Load)
+		}
+	}
+}
+
+func TestLateRenewalsCloseADoorFrom750ASecondForItsFirstCore(t *testing.T) {
+	for cores, threshold := range map[float64]int{0.5: 375, 1: 750, 8: 750} {
+		for renewals, closed := range map[int]bool{threshold - 1: false, threshold + 1: true} {
+			var a Admission
+			a.pass(12*usualSeconds, Load{Cores: cores, Renewals: renewals, Quickest: soon})
+			if a.pass(60, Load{Cores: cores, Renewals: renewals, Quickest: 2 * time.Second}); a.Closed() != closed {
+				t.Errorf("with %v cores and %d late renewals a second, a door is closed: %v", cores, renewals, !closed)
+			}
+		}
+	}
+}

@@ -180,6 +180,10 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 **The wrong signal was watched**
 
 - [Workers that filled their own link waited for seconds, and lost leases](workers-that-fill-their-own-link-lose-leases.md)
+- [A Go worker that moved to a farther gateway stayed slow for a minute](worker-that-moves-to-a-farther-gateway-stays-slow.md)
+- [A route that grows passes for a queue](route-that-grows-passes-for-a-queue.md)
+- [Jitter passes for a queue](jitter-passes-for-a-queue.md)
+- [A link that is too thin for the bytes costs more leases than in 0.7.0](link-too-thin-for-the-bytes-costs-more-leases.md)
 - [A crowd was suspended if only its dead gateway took UDP](crowd-is-suspended-if-only-its-dead-gateway-took-udp.md)
 - [An idle cluster admitted one worker a second for two minutes](idle-cluster-admits-one-worker-a-second.md)
 - [Appends waited at a failed gateway that no probe reached](appends-wait-at-a-failed-gateway-that-no-probe-reaches.md)

@@ -128,6 +128,14 @@ func TestACrowdTriesMoreRenewalsOnAFullLinkButNotAtAFullDoor(t *testing.T) {
 	}
 }
 
+// The pause for a client's own link needs several slow trips, from a door that says how long it held each answer.
+func TestKnownBugACrowdOnAFullLinkTriesTooFewRenewals(t *testing.T) {
+	const loss, fleet = 0.3, 100_000
+	h, _ := overloadedCrowd(t)
+	packets := h.renewalsAfterALateOne()
+	knownbug.Expect(t, fleet*math.Pow(loss, float64(packets)) > 1, "some workers of a fleet lose every renewal of a lease time")
+}
+
 // renewalsInALease counts the packets of a client whose way to its door has become slow, and then lets nothing through.
 func renewalsInALease(t *testing.T, doorsPause time.Duration) int {
 	h, l := withPath(t)
@@ -138,6 +146,10 @@ func renewalsInALease(t *testing.T, doorsPause time.Duration) int {
 		h.pass(320 * time.Millisecond)
 	}
 	h.send(l, 1)
+	return h.renewalsAfterALateOne()
+}
+
+func (h *pathHarness) renewalsAfterALateOne() int {
 	copies := 0
 	h.core.UseDatagrams(func(*pb.RenewRequest, int) { copies++ })
 	renewal := h.nextRenewal()
@@ -147,4 +159,43 @@ func renewalsInALease(t *testing.T, doorsPause time.Duration) int {
 		h.pass(time.Millisecond)
 	}
 	return copies + len(takeAll(h.harness, (*pb.Request).GetRenew))
+}
+
+func TestAFartherDoorIsNotTakenForAQueue(t *testing.T) {
+	h, l := withPath(t)
+	h.core.doors.SetCrowd(true)
+	h.answerAfter(l, time.Millisecond, 0)
+	h.core.Connected()
+	h.answerAfter(l, time.Millisecond, 0) // the old path serves until the new door's has opened
+	h.opened(true)
+	for range 10 {
+		h.answerAfter(l, 80*time.Millisecond, 0) // this fails if the append waits
+	}
+}
+
+// A pause that is too short to hurry the renewals still counts as a slow answer, which spends the allowance.
+func TestKnownBugAShortPauseForItsLinkCostsAClientRenewals(t *testing.T) {
+	tries := func(held time.Duration) int {
+		h, l := withPath(t)
+		h.core.doors.SetCrowd(true)
+		h.answerAfter(l, time.Millisecond, 0)
+		h.reply(h.nextRenewal(), testHold)
+		for range 3 {
+			sent := h.sendOnPath(l)
+			h.passAnswering(100*time.Millisecond, func() { h.tell(sent) })
+			if h.pause(0, 4096); held > 0 { // without that frame the client keeps no pause of its own
+				h.want("the frame", h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, held)) == nil)
+			}
+			h.tell(nil, sent...)
+			h.pass(330 * time.Millisecond)
+		}
+		h.send(l, 1)
+		copies := 0
+		h.core.UseDatagrams(func(*pb.RenewRequest, int) { copies++ })
+		for range testLease / time.Millisecond {
+			h.pass(time.Millisecond)
+		}
+		return copies + len(takeAll(h.harness, (*pb.Request).GetRenew))
+	}
+	knownbug.Expect(t, tries(time.Microsecond) < tries(0), "a client that pauses briefly for its link tries fewer renewals than one that does not")
 }

@@ -62,10 +62,8 @@ func (c *Core) UsePaths(host Paths) {
 // PathOpened says that a new path has replaced the last, and whether it leads to the connection's door.
 func (c *Core) PathOpened(own bool) {
 	c.doors.PathOpened(own)
-	for _, f := range c.window.flows {
-		if !own {
-			f.pace.Rerouted()
-		}
+	for _, f := range c.window.flows { // also at the connection's door, since the last path may have led to another until now
+		f.pace.Rerouted()
 	}
 	moved := !c.doors.ConnectionWorks()
 	for _, s := range c.sessions { // a renewal also tells the new door where the session's notices go

@@ -1,0 +1,40 @@
+# A link that is too thin for the bytes costs more leases than in 0.7.0
+
+## Found by
+
+An independent test of [the pause for a client's own link](../own-link.md), before its release.
+
+## How it showed
+
+One machine's 250 Go workers, of 750 at one gateway, got 300 kbit/s for 10 s. In six such faults they lost 169 leases, against 91 with the client of 0.7.0. At 600 kbit/s neither lost any.
+
+## Cause
+
+We first suspected the window of appends that no longer halves at a loss. Putting it back changed nothing. We then took the new rules out in turn, with real processes on a busy machine.
+Each figure is the leases that were lost in one run of three faults.
+
+| The client | Lost |
+| --- | --- |
+| Today's | 75, 79, 54 |
+| With the halving, and with no pause after a lost datagram | 71 |
+| Without the sooner dial | 77 |
+| Without the quicker renewals at a long pause | 84 |
+| Without the patience, which is `Chooser.Queued` | 59, 42, 48 |
+| Without both of those | 44 |
+| Without any pause of its own | 64 |
+| Without any pause or the sooner dial, and with the halving | 44 |
+| That of 0.7.0 | 49 |
+| With patience that costs no allowance | 53 |
+| With no patience while a session is short of time | 49 |
+
+The six runs with the whole patience lost 73 on average, and the seven without it 50, though single runs overlap. So the patience is the likely cause. It counts the client's own pause as a slow answer,
+which spends the allowance, while renewals are hurried only from a pause of 200 ms on. In between, a client tries five renewals in a lease where it would have tried six, and makes fewer probes.
+
+## Fix
+
+It is not fixed, and is a known issue. The patience is what keeps dials off [a link that is short of packets](../own-link.md#what-it-gains), so it cannot just go.
+The last two rows are the fixes to try. Each has had one run, which is within the noise, and none on such a link.
+
+## Test
+
+`TestKnownBugAShortPauseForItsLinkCostsAClientRenewals` in `internal/client/holder` shows the fewer tries. No test counts the leases.
