@@ -29,11 +29,20 @@ Each figure is the leases that were lost in one run of three faults.
 
 The six runs with the whole patience lost 73 on average, and the seven without it 50, though single runs overlap. So the patience is the likely cause. It counts the client's own pause as a slow answer,
 which spends the allowance, while renewals are hurried only from a pause of 200 ms on. In between, a client tries five renewals in a lease where it would have tried six, and makes fewer probes.
+That is not proved, and may not be all of it: six later runs of today's client lost only 35 to 59, and three of 0.7.0 lost 12 to 42.
 
 ## Fix
 
 It is not fixed, and is a known issue. The patience is what keeps dials off [a link that is short of packets](../own-link.md#what-it-gains), so it cannot just go.
-The last two rows are the fixes to try. Each has had one run, which is within the noise, and none on such a link.
+We tried ending it while a session is short of time, which is [a patch](../patches/no-patience-while-short-of-time.diff). These runs were side by side, a row at a time.
+
+| Today's | With the patch | 0.7.0 |
+| --- | --- | --- |
+| 59, 50, 57 | 33, 33, 60 | |
+| 55, 35, 42 | 35, 34, 45 | |
+| | 50, 68, 40 | 22, 12, 42 |
+
+Its gain is within the noise, and it does not close the gap, so we left it out. It hardly changed the simulation of a link that is short of packets. Patience that costs no allowance has had only one run.
 
 ## Test
 
