@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -100,15 +101,39 @@ func TestADamagedObjectIsSavedFromTheBundlesOfANodeThatWasAway(t *testing.T) {
 	c.wantNothingLost()
 }
 
+func TestANodeThatKeepsBundlesForADamagedObjectSaysSo(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, true)
+	flipABit := func() {
+		data, err := os.ReadFile(object)
+		c.check(err)
+		data[100] ^= 1 // in its first block
+		c.check(os.WriteFile(object, data, 0o600))
+	}
+	flipABit()
+	c.start(away)
+	c.until("the status names the object", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		reasons := strings.Join(status.Reasons, "\n")
+		return err == nil && strings.Contains(reasons, sets.ReadArchive) && strings.Contains(reasons, strings.TrimSuffix(strings.TrimPrefix(filepath.Base(object), "set1-"), ".run"))
+	})
+	flipABit()
+	c.awaitHealth()
+	c.check(c.client.Admin().Erase(c.ctx))
+}
+
 // dropBundles leaves some nodes no bundle of a sealed window, from which a lost object could be saved. Only an erasure is sure to do that.
 func (c *historyCluster) dropBundles(nodes []*local.Node) {
+	latest := func(n *local.Node) string {
+		index, _ := os.ReadFile(filepath.Join(n.Dir, c.setDir, "erased")) // there is none before the first
+		return string(index)
+	}
+	before := latest(nodes[0])
 	_, err := c.client.Admin().BeginErasure(c.ctx)
 	c.check(err)
 	for _, n := range nodes {
 		c.until("the erasure has ended on the disk", func() bool {
-			_, err := os.Stat(filepath.Join(n.Dir, c.setDir, "erased"))
 			_, inLog := os.Stat(filepath.Join(n.Dir, "log-erased"))
-			return err == nil && (c.setDir != "" || inLog == nil)
+			return latest(n) != before && (c.setDir != "" || inLog == nil)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"maps"
 	"time"
 
@@ -70,33 +69,30 @@ func (s *set) readObjectsBack() {
 	clock.Every(s.ctx, s.cfg.Clock, readBackEvery, func() {
 		maps.DeleteFunc(failedAt, func(_ run.Info, at clock.Instant) bool { return s.cfg.Clock.Now().Sub(at) >= readAgainAfter })
 		for s.ctx.Err() == nil {
-			r, read := s.nextToReadBack(failedAt)
-			if read == nil {
+			r, whole := s.nextToReadBack(failedAt)
+			if !r.Archived {
 				return
-			} else if read(s.ctx, r) == nil {
-				s.noteReadBack(r)
+			} else if s.archiver.ReadBack(s.ctx, r, whole) == nil {
+				s.noteReadBack(r.Info)
 			} else {
-				failedAt[r] = s.cfg.Clock.Now()
+				failedAt[r.Info] = s.cfg.Clock.Now()
 			}
 		}
 	})
 }
 
-func (s *set) nextToReadBack(failed map[run.Info]clock.Instant) (run.Info, func(context.Context, run.Info) error) {
+func (s *set) nextToReadBack(failed map[run.Info]clock.Instant) (_ catalog.Run, whole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range s.lastCopies {
 		c := &s.lastCopies[i]
 		c.after = s.replacedThrough(c.after, c.through, nil)
 		r, ok := s.runs().Next(c.after)
-		if _, rests := failed[r.Info]; !ok || rests || c.after >= c.through {
-			continue
-		} else if s.runsSince(r) < readWhole {
-			return r.Info, s.archiver.Verify
+		if _, rests := failed[r.Info]; ok && r.Archived && !rests && c.after < c.through {
+			return r, s.runsSince(r) < readWhole
 		}
-		return r.Info, s.archiver.Find
 	}
-	return run.Info{}, nil
+	return catalog.Run{}, false
 }
 
 func (s *set) noteReadBack(info run.Info) {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -85,6 +87,27 @@ func unsound(cause error) error {
 // Verify reads all of a run's object afresh, and checks every checksum. It begins with the block that failed last
 // time, so that a damaged object is not read through at every try.
 func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
+	if err := ar.verify(ctx, info); err != nil {
+		return cmp.Or(ctx.Err(), unsound(err))
+	}
+	return nil
+}
+
+// ReadBack is Verify, or only Find, for the object of one of the node's archived runs. A fault of that object goes into the status.
+func (ar *Archiver) ReadBack(ctx context.Context, r catalog.Run, whole bool) error {
+	read := ar.Find
+	if whole {
+		read = ar.verify
+	}
+	err := read(ctx, r.Info)
+	failed, ok := errors.AsType[*run.Error](err)
+	if ok && (failed.InBlock || IsDamage(err) || errors.Is(err, fs.ErrNotExist)) && ctx.Err() == nil && ar.cfg.Catalog.Has(r) {
+		ar.NoteUnread(r, failed)
+	}
+	return err
+}
+
+func (ar *Archiver) verify(ctx context.Context, info run.Info) error {
 	pieces := ar.Object(ctx, info, oneStream)
 	stored, err := run.Open(info, pieces)
 	if offset, failed := ar.failedBlocks.Get(info); failed && err == nil {
@@ -106,7 +129,7 @@ func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
 		ar.failedBlocks.Add(info, failed.Offset)
 	}
 	ar.noteIfInIndex(err)
-	return unsound(err)
+	return err
 }
 
 // CheckHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set finds it,
