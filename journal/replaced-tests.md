@@ -818,3 +818,12 @@ To demand the right one, the simulation must learn each stream's end at the earl
 | The lab's four tests across hosts | Their clusters have 20 s to come up before the scenario starts, where they had 6 or 8. One took 8.2 s beside four times more work than cores. No fault, bound or time within a scenario has changed |
 
 No independent reader has checked these two changes.
+
+## Bundles that are kept until their object has been read
+
+An independent test planted two faults, and found that [this change](bugs/lagging-server-drops-the-last-copy-with-its-log.md) had left two tests blind to them. Each now fails with its fault again.
+
+| Test | The fault that it missed | Change |
+| --- | --- | --- |
+| `TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown` | `replacesBundles` is always true | The node's disk took no later run, so it kept its bundles for those anyway. Now it catches up and must take the run's name, and an erasure then removes any bundle that it thinks it can spare |
+| `TestAReturningNodesPartOfALostObjectIsSaved` | `allowIndexes` checks nothing | The returning node's bundles stood in for its run. An erasure now removes them before it stops |

@@ -124,14 +124,14 @@ func TestARecentTimeIsFoundWhileTheArchiveIsDown(t *testing.T) {
 	}
 }
 
-// namesOnly is a disk on which a node falls behind. It takes no run and no index, and the name of a run only once that is allowed.
-type namesOnly struct {
+// noRuns is a disk on which a node falls behind. It takes no run, index or name until that is allowed.
+type noRuns struct {
 	disk.FS
 	allowed *atomic.Bool
 }
 
-func (d namesOnly) Create(name string) (disk.File, error) {
-	if path.Base(path.Dir(name)) == catalog.Dir && (!d.allowed.Load() || !strings.Contains(path.Base(name), "empty")) {
+func (d noRuns) Create(name string) (disk.File, error) {
+	if path.Base(path.Dir(name)) == catalog.Dir && !d.allowed.Load() {
 		return nil, errors.New("the disk takes no run")
 	}
 	return d.FS.Create(name)
@@ -143,7 +143,7 @@ func TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown(t *testing.T
 	c.options.IndexCache = 1
 	c.diskOf = func(n *local.Node) disk.FS {
 		if c.check(os.MkdirAll(n.Dir, 0o700)); n.ID == local.FirstStorageID+2 { // the first uploads the runs
-			return namesOnly{disk.Dir(n.Dir), allowed}
+			return noRuns{disk.Dir(n.Dir), allowed}
 		}
 		return disk.Dir(n.Dir)
 	}
@@ -159,7 +159,9 @@ func TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown(t *testing.T
 	c.until("the indexes are evicted", func() bool { return !slices.ContainsFunc(others, c.hasIndex) })
 	store.off.Store(true)
 	allowed.Store(true)
-	time.Sleep(10 * time.Second) // it looks once a second, and may take the runs' names
+	c.until("it has the first run's name", func() bool { return len(c.files(behind, "000000000001-*.index")) > 0 })
+	c.dropBundles(others[1:]) // the first needs the archive for that
+	time.Sleep(10 * time.Second) // in which that erasure would take its bundles too
 	if len(c.filesWith(filepath.Join(behind.Dir, c.setDir, "bundles", "*"), event)) == 0 {
 		t.Error("it has dropped its bundles")
 	}

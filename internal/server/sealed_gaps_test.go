@@ -222,7 +222,7 @@ func TestAReturningNodesPartOfALostObjectIsSaved(t *testing.T) {
 	c.useStorageNodes()
 	away := c.holders[2]
 	c.check(c.write(10))
-	c.addBackup(newBucket(t, t.TempDir())) // which closes the window
+	c.check(c.client.Admin().Erase(c.ctx)) // which closes the window, and leaves no bundle to stand in for the run
 	c.until("it has the first run", func() bool { return len(c.files(away, "*-80e-*")) > 0 })
 	c.stop(away)
 	lost := c.archiveRuns(2, c.holders[:2])[0]
