@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
@@ -156,6 +157,19 @@ func TestACallWithoutAMarkCanBeSentAgainThoughItBeganWithRepeats(t *testing.T) {
 		publish("short", 4, "defgh"+strings.Repeat("y", 20), `"next":"29"`, `"uncompared":false`)
 	}
 	check(t, contains(succeeds(t, c.command("read", "in/0", "--from", "33")), "m\nn\no\na\n"))
+}
+
+func TestKnownBugACallWithoutAMarkIsRefusedIfItRepeatsOnlyTheNewPartOfTheLast(t *testing.T) {
+	c := start(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	publish := func(number, count int, want ...string) string {
+		events, _ := json.Marshal(bytes.Split(bytes.Repeat([]byte("x"), count), nil))
+		return c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": "log", "number": %d, "events": %s}`, number, events), want...)
+	}
+	publish(1, 20, `"next":"21"`)
+	publish(21, 5, `"next":"26"`)
+	publish(21, 10, `"next":"31"`, `"repeated":5`)
+	knownbug.Expect(t, strings.Contains(publish(26, 10), "go on from 31"), "a call that begins where the last one's new events did gets a conflict")
 }
 
 func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {
