@@ -114,7 +114,8 @@ func TestANodeThatKeepsBundlesForADamagedObjectSaysSo(t *testing.T) {
 	c.until("the status names the object", func() bool {
 		status, err := c.client.Admin().Status(c.ctx)
 		reasons := strings.Join(status.Reasons, "\n")
-		return err == nil && strings.Contains(reasons, sets.ReadArchive) && strings.Contains(reasons, strings.TrimSuffix(strings.TrimPrefix(filepath.Base(object), "set1-"), ".run"))
+		return err == nil && strings.Contains(reasons, sets.ReadArchive) && strings.Contains(reasons, "set accept-loss") &&
+			strings.Contains(reasons, strings.TrimSuffix(strings.TrimPrefix(filepath.Base(object), "set1-"), ".run"))
 	})
 	flipABit()
 	c.awaitHealth()

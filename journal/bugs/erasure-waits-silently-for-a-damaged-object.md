@@ -15,7 +15,7 @@ The node rightly kept its bundles, since the object did not read back. But `read
 ## Fix
 
 `Archiver.ReadBack` notes an object that is missing or damaged, or has a block that cannot be read, as a reader or the scrub does. The status and `erase` then say that the node
-"cannot read its archived history", and name the run. That ends when the object is put back, or `set accept-loss` has written it again.
+"cannot read its archived history", and name the run, and for a damaged block the way on. That ends when the object is put back, or `set accept-loss` has written it again.
 
 ## Cost
 

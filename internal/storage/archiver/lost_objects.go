@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -47,7 +48,11 @@ func (ar *Archiver) NoteUnread(r catalog.Run, failed *run.Error) {
 	if noted := u.failures[r]; noted == nil || failed.InBlock || IsDamage(failed) && !IsDamage(noted) {
 		u.failures[r] = failed
 	}
-	ar.set.ReportFetching(failed)
+	var problem error = failed
+	if failed.InBlock && IsDamage(failed) { // a damaged index is mended, and a missing object may be only out of reach
+		problem = fmt.Errorf("%w: put a sound copy of its object back, or run `driftproof set accept-loss`", failed)
+	}
+	ar.set.ReportFetching(problem)
 }
 
 // RetryUnread tries the objects that have failed, and stops at the first that fails again.
