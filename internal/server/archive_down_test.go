@@ -160,7 +160,7 @@ func TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown(t *testing.T
 	store.off.Store(true)
 	allowed.Store(true)
 	c.until("it has the first run's name", func() bool { return len(c.files(behind, "000000000001-*.index")) > 0 })
-	c.dropBundles(others[1:]) // the first needs the archive for that
+	c.dropBundles(others[1:])    // the first needs the archive for that
 	time.Sleep(10 * time.Second) // in which that erasure would take its bundles too
 	if len(c.filesWith(filepath.Join(behind.Dir, c.setDir, "bundles", "*"), event)) == 0 {
 		t.Error("it has dropped its bundles")
