@@ -37,6 +37,9 @@ Every group of fixes had a fault that its own tests and scripts had passed, and 
 | Merging and archiving | Four stalls. Three came with the followers' uploads, which were [taken out again](into-the-archive.md) | Eleven checked loads with about 4 million events, through upgrades, kills, damage, erasures and moves. Ten had small windows, all used a mock of S3, and one ran after that design had gone |
 | The later fixes of losses | An outage after an upgrade from 0.5.0, an erasure that waited in silence, and a rule that ended a wait in two steps. Two changed tests were weaker | Lost objects were saved from a node that had been away, and 1,665 retries without a mark succeeded |
 | Pacing, and readers in the archive | A worker that stayed slow at a farther gateway, and a feed that waited for a hung request. Four changed tests were weaker | No event was wrong, missing or out of order. Only Go clients were run |
+| The leader's link, and the brake for a slow archive | Two smaller faults of the brake | Five checked loads with 2.1 million events, of which four had small windows |
+
+The fixes for these finds were checked by their scripts, and only that for 0.5.0 by a further independent test.
 
 ## Leads that were followed
 
@@ -66,8 +69,7 @@ All come from reading, unless they say otherwise.
 - A wrong step of the clocks from before `upgrade finish` counts at once at the finish.
 - `clock.WithTimeout` counts on a clock that can freeze for most of its callers.
 - An erasure may wait for a damaged object that was never committed and that nothing supersedes.
-- Before `upgrade finish`, a bucket that refuses only writes may still slow appends once half of the disks' room is used.
-- Under faults, nodes logged that a bundle or an object was missing, which passed by itself (seen, and not traced).
+- Under faults, nodes logged that a bundle, a run or an object was missing, which passed by itself (seen, and not traced).
 - After a mere restart, `set accept-loss` left a gap for a damaged block, and a storage node set a file aside that may have had those events without verdicts (seen once).
 - A group of 1,024 shares read the archive in 52 s, against 45 s on 0.7.0 (seen, on shared cores).
 - Nothing spreads a group's feeds between followers, so all of them can end up at one that is busy (seen once).

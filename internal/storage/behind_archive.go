@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // An archive that takes runs more slowly than they fall due is a backlog like any other. One that takes none is not:
@@ -47,7 +48,7 @@ func (s *set) noteArchiveLag(stock *plan.Stock) {
 	s.mu.Unlock()
 	late := moves && !s.archiver.Down() && !s.problems.any(archiving, fetching) && stock.Overdue(uploadsHurryAfter) > 0
 	var overdue, free int64
-	if lag.late.Store(late); late {
+	if lag.late.Store(late); late && s.tellsOfUploads() {
 		if bytes, err := s.fs.Free(); err == nil {
 			overdue, free = stock.Overdue(overdueAfter), int64(min(bytes, 1<<60))
 		}
@@ -62,6 +63,11 @@ func (s *set) noteArchiveLag(stock *plan.Stock) {
 	} else if lag.behindSince == 0 {
 		lag.behindSince = now
 	}
+}
+
+// tellsOfUploads reports whether nodes say when their uploads fail. Until then, a follower cannot tell a slow archive from one that refuses writes.
+func (s *set) tellsOfUploads() bool {
+	return s.cfg.Net != nil && s.cfg.Net.Versions().Current() >= version.V8
 }
 
 // archivingIsLate reports whether the archiver must stop giving way to appends.

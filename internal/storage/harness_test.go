@@ -109,7 +109,7 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 	must(v.t, err)
 	n := &node{voter: v, fs: fs, options: options, member: &pb.SetMember{Id: uint64(len(v.nodes) + 1), PeerAddr: l.Addr().String()}}
 	n.net = transport.New(transport.Config{Cluster: "test", Self: n.member.GetId(), SelfAddr: n.member.GetPeerAddr()})
-	must(v.t, n.net.Versions().Learn(version.Newest, ""))
+	must(v.t, n.net.Versions().Learn(cmp.Or(v.history.version, version.Newest), ""))
 	n.remote, v.nodes, v.members = Dial(n.net, clock.System{}, n.member), append(v.nodes, n), append(v.members, n)
 	n.open()
 	n.net.Serve(l)

@@ -21,6 +21,8 @@ type entry struct {
 
 // history makes up a log, and remembers what a set must then hold.
 type history struct {
+	version uint8 // of the cluster, or 0 for the newest
+
 	rand *rand.Rand
 	log  []entry // from index 2 on
 	// A window is cut at this weight. The digest stays zero through the index released.
