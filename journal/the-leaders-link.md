@@ -36,7 +36,7 @@ It does so only with 8 cores or more, and not while it is rated slow or its disk
 
 These are single runs, on other machines each, whose rate rose from 800,000 to 1.2 million events/s in three minutes. The later one has both changes, and its leader's link carried more, so they do not show what either gains by itself.
 
-| | fd096692 | 4ba3d35c |
+| | fd096692 | 4ba3d35c, with the merger's uploads taken out |
 | --- | --- | --- |
 | The leader's cores for feeds | 1.7 to 2.0 | 0.02 |
 | The leader's most unsealed windows | 78 | 25 |
