@@ -18,6 +18,7 @@ No change here eases what a test demands.
 | `TestCrashWhileStoringSortingAndMerging` | The bundle log refuses a bundle before the node names the problem. In between, the test saw no problem and no work left, and looked for a run that had never been made | The work counts as done only if every bundle was stored, so the test now demands that the node names the problem | It panicked once. With the naming delayed by 50 ms, it panicked in the same way before, and passes now |
 | `TestJava/ANewClientGoesBySignedBulletins` | A client with one address waits 0.5 s for its bulletin, and then makes a handshake there, which the rule forbids. A new JVM on starved cores seems to need longer | Nothing was changed. Leaving the check of the signature out of the 0.5 s was tried | It failed once when all of Java's rules ran on four cores. With eight runs at once on four busy cores, two failed without that change and one with it, which shows no gain |
 | `TestAGroupSplitsEvenlyAndHandsOverWithNoRepeat` | It read its counts without their lock, and only the network ordered that before the next page | It takes the lock | The race detector reported it once |
+| `TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint` | Its mock of a share changed a field with no lock, and several runs are now uploaded at once | The mock uses an atomic flag | The race detector reported it once |
 
 ## How they were hunted
 

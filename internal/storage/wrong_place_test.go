@@ -67,23 +67,38 @@ func TestAnUploadThatLandsInAnEmptyBucketCountsForNothing(t *testing.T) {
 
 // unmounting is a share that gives way to its mount point once a run's object has been looked for.
 type unmounting struct {
-	disk.FS
-	point disk.FS
+	share, point disk.FS
+	gone         atomic.Bool
+}
+
+func (u *unmounting) now() disk.FS {
+	if u.gone.Load() {
+		return u.point
+	}
+	return u.share
 }
 
 func (u *unmounting) Open(name string) (disk.File, error) {
-	file, err := u.FS.Open(name)
-	if u.point != nil && err != nil {
-		u.FS = u.point
+	file, err := u.now().Open(name)
+	if err != nil {
+		u.gone.Store(true)
 	}
 	return file, err
 }
+
+func (u *unmounting) Create(name string) (disk.File, error) { return u.now().Create(name) }
+func (u *unmounting) Remove(name string) error              { return u.now().Remove(name) }
+func (u *unmounting) Rename(from, to string) error          { return u.now().Rename(from, to) }
+func (u *unmounting) MkdirAll(dir string) error             { return u.now().MkdirAll(dir) }
+func (u *unmounting) List(dir string) ([]string, error)     { return u.now().List(dir) }
+func (u *unmounting) SyncDir(dir string) error              { return u.now().SyncDir(dir) }
+func (u *unmounting) Free() (uint64, error)                 { return u.now().Free() }
 
 func TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint(t *testing.T) {
 	t.Parallel()
 	share, point, r := t.TempDir(), t.TempDir(), new(record)
 	must(t, os.Mkdir(filepath.Join(share, "c"), 0o700))
-	path := &unmounting{disk.Dir(share), disk.Dir(point)}
+	path := &unmounting{share: disk.Dir(share), point: disk.Dir(point)}
 	n := setWith(t, newHistory(1, 40), archive.Folder{FS: path, Dir: "c", Local: func() bool { return true }})[0]
 	err := n.tryArchive(r, true)
 	if left, _ := os.ReadDir(point); err == nil || len(r.runs) > 0 || len(left) > 0 {
