@@ -40,11 +40,33 @@ func search(from int, short, full time.Duration, measure func(load) (point, erro
 // On a virtual machine, the host's other guests can fail any system at any rate.
 const maxStolenCores, maxRepeats = 0.5, 20
 
+// searchAgainIfStolen returns the result of a search that repeats no run, and the best of all.
+// If the host took the cores during a miss, it searches a second time, and then repeats such runs.
+func searchAgainIfStolen(search func(measure) (point, error), run measure, repeats *int) (first, best point, err error) {
+	stolen := false
+	first, err = search(func(l load) (point, error) {
+		p, err := run(l)
+		stolen = stolen || p.missedWhileStolen()
+		return p, err
+	})
+	if err != nil || !stolen {
+		return first, first, err
+	}
+	if best, err = search(repeatStolen(run, repeats)); best.Rate < first.Rate {
+		best = first
+	}
+	return first, best, err
+}
+
+type measure = func(load) (point, error)
+
+func (p point) missedWhileStolen() bool { return !p.isGood() && p.StolenCores > maxStolenCores }
+
 // repeatStolen makes a run again if it missed the target while the host took the cores, and counts how often it did.
-func repeatStolen(measure func(load) (point, error), repeats *int) func(load) (point, error) {
+func repeatStolen(run measure, repeats *int) measure {
 	return func(l load) (point, error) {
 		for ; ; *repeats++ {
-			if p, err := measure(l); err != nil || p.isGood() || p.StolenCores <= maxStolenCores || *repeats == maxRepeats {
+			if p, err := run(l); err != nil || !p.missedWhileStolen() || *repeats == maxRepeats {
 				return p, err
 			}
 		}

@@ -36,3 +36,24 @@ func TestSearchFindsTheHighestRateOfAFullRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstAttemptIsReportedBesideTheBest(t *testing.T) {
+	for _, stolenAbove := range []int{10_000, 40_000} {
+		var searches, repeats int
+		first, best, err := searchAgainIfStolen(func(run measure) (point, error) {
+			searches++
+			return search(2500, time.Second, time.Minute, run)
+		}, func(l load) (point, error) {
+			switch {
+			case l.rate > 40_000:
+				return point{P99: 11}, nil
+			case l.rate > stolenAbove && searches == 1:
+				return point{P99: 11, StolenCores: 4}, nil
+			}
+			return point{Rate: l.rate, P99: 5}, nil
+		}, &repeats)
+		if err != nil || first.Rate != stolenAbove || best.Rate != 40_000 || (searches == 2) != (first != best) {
+			t.Errorf("got %d and %d after %d searches (%v), want %d and 40000", first.Rate, best.Rate, searches, err, stolenAbove)
+		}
+	}
+}

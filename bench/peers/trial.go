@@ -21,6 +21,8 @@ type trial struct {
 	Kill  point `json:"kill"`
 	// Best is the full run at the highest rate that met the target. It is empty if none did.
 	Best point `json:"best,omitzero"`
+	// First is that of the first search, which repeats no run.
+	First point `json:"first,omitzero"`
 	// Repeated counts the runs that missed the target while the host took the cores, and so were made again.
 	Repeated int `json:"repeated,omitempty"`
 	// Events were acknowledged, and are stored.
@@ -87,9 +89,11 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 		return err
 	}
 	if p.For > 0 {
-		if t.Best, err = search(sys.from, p.Probe, p.For, repeatStolen(measure, &t.Repeated)); err != nil {
+		climb := func(run func(load) (point, error)) (point, error) { return search(sys.from, p.Probe, p.For, run) }
+		if t.First, t.Best, err = searchAgainIfStolen(climb, measure, &t.Repeated); err != nil {
 			return err
 		}
+		logger.Printf("carried %d events/s at the first attempt, and %d at best", t.First.Rate, t.Best.Rate)
 	}
 	if s.beforeKill != nil {
 		s.beforeKill()
