@@ -59,6 +59,10 @@ elif [ "${1:-}" = --binaries ]; then
 fi
 names=("$@")
 ((${#names[@]})) || mapfile -t names < <(basename -s .patch scripts/bugs/*.patch)
+if [ "$only" = --build ] && ((${#names[@]} > 1)); then
+  printf '%s\n' "${names[@]}" | xargs -P 8 -n 1 scripts/plant-bugs.sh --build
+  exit
+fi
 missed=0
 for name in "${names[@]}"; do
   plant "scripts/bugs/$name.patch"
