@@ -19,9 +19,9 @@ for arch in amd64 arm64; do
 	flags=(-trimpath -o "$stage/$name/" -ldflags "-s -w -X github.com/driftproof/driftproof/internal/version.release=$version")
 	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build "${flags[@]}" -pgo cmd/driftproof/release.pgo ./cmd/driftproof
 	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build "${flags[@]}" ./cmd/driftproof-export
-	cp -R LICENSE README.md CHANGELOG.md docs deploy "$stage/$name/"
-	# Keys may lie among those files, as prometheus.key does.
-	tar -C "$stage" --exclude='*.key' --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"
+	cp -R LICENSE README.md CHANGELOG.md docs deploy examples proto "$stage/$name/"
+	# Keys may lie among those files, as prometheus.key does, and so may what a build has left.
+	tar -C "$stage" --exclude={'*.key',target,__pycache__} --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"
 done
 cd dist
 sha256sum "driftproof-$version"-linux-*.tar.gz | tee "driftproof-$version.sha256"
