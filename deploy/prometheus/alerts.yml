@@ -151,6 +151,14 @@ groups:
           summary: "{{ $labels.instance }} is near its limit of connections."
           runbook: docs/operate/runbook.md#driftproofdoornearlyfull
 
+      - alert: DriftproofWorkersWait
+        expr: driftproof_door_takes_workers == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes no new workers, since renewals fill the nodes."
+          runbook: docs/operate/runbook.md#driftproofworkerswait
+
       - alert: DriftproofShardsNearLimit
         expr: max by (job) (driftproof_shards / driftproof_shards_limit) > 0.8
         for: 5m

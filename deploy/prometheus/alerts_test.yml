@@ -379,6 +379,20 @@ tests:
               summary: "a is near its limit of connections."
               runbook: docs/operate/runbook.md#driftproofdoornearlyfull
 
+  - name: WorkersWait
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_takes_workers{job="driftproof",instance="a"}', values: '1x9 0x2 1x16 0x60'}
+    alert_rule_test:
+      - {alertname: DriftproofWorkersWait, eval_time: 12m}
+      - alertname: DriftproofWorkersWait
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a takes no new workers, since renewals fill the nodes."
+              runbook: docs/operate/runbook.md#driftproofworkerswait
+
   - name: ShardsNearLimit
     interval: 1m
     input_series:
