@@ -11,7 +11,7 @@ No change here eases what a test demands.
 | `TestTrimmingAcrossHosts` | The lab's first look at the nodes fell into the seconds in which all its parallel tests start their clusters. It gave a node 3 s for its metrics, and was left out altogether if it came 300 ms late. Either made the node count as not examined | The lab always looks. For a while it also waited 30 s, which eased the test, so it is 3 s again. A story on virtual time demands the metrics within 1 s | With nine runs on four cores, scrapes took up to 3 s and more. Five dumps showed them waiting for a core, the collector or the check of the key. The first guess was the disk, but with it frozen for 5 s no scrape took a second. With each scrape delayed by 3.5 s, the test failed before and passes now |
 | `TestAStoppingWorkerHandsOnTheShardOfAStuckHandler` | Its lease is 1 s, on a real disk. If that stalls for two leases, `Work` gives up, as it is documented to | It is a story on virtual time, with the same lease and checks | 320 runs on crowded cores passed. With syncs held for 2.5 s at a time, 2 of 6 failed with the reported error, and with 1.5 s none did |
 | `TestADryRunWidensNoConsentOfOthersWhoShareItsKey`, `TestALostObjectIsReportedAndCanBeGivenUp` | The leader changed after the listing | They list again, only if the term has changed | With a handover at that moment, both failed before and pass now |
-| `TestPython/ReconnectingIsPaced` | It is not known. The client dialled 9 times where 8 are allowed, once, on a machine with four times more work than cores | Nothing was changed | 288 further runs passed, most of them on crowded cores. Up to a fifth made all 8 dials, so there is no slack: the two connections and the standby are made again outside the backoff, and the search may begin before the loss is noticed. A standby that is first dialled late would be a ninth |
+| `TestPython/ReconnectingIsPaced` | The client dialled 9 times where 8 are allowed, on a machine with four times more work than cores. That was [a fault of three clients](bugs/late-handshake-for-frames-brings-more-dials.md) | The clients were fixed, and the test gained two cases | 288 runs had passed before it showed again, in 1 of 96 with 24 at a time on two cores |
 | `TestABarReplacesThePassesOfAWorkerWithNoConnection` | Unknown. A worker whose TCP is blocked gets no renewal after a revocation, so its lease is suspended. **This is an open bug of the product** | Nothing was changed, in the test or the product | It failed in one run of all tests, and then in 1 of 188 runs alone. No expected failure shows it yet |
 | `TestANodeThatHasSeenALostCommitHaltsTheCluster` | It failed once on overloaded cores, and its output was not kept. A second failure, on starved cores, was no fault: its two minutes ran out among the 500 trims of its set-up, which were still being committed, before the nodes that know better had been started. The first may have been the same | Nothing was changed | 92 further runs passed, with `GOMAXPROCS=32` and up to 17 processes on four cores. So did 320 later ones of the code of 0.7.0, with all output kept: 144 in 12 processes on four busy cores, 96 in 24, and 80 that were stopped at random for up to 1.2 s, about three times for each second that they ran |
 | `TestALostObjectOfWhichOneNodeHasTheIndexCostsNoEarlierEvent` | It is not known. It failed once in a build that evicts every index, which CI does not run | Nothing was changed | 24 further runs of such a build passed on crowded cores, and so did 36 more for release 0.8.0, six at a time on four busy cores |
