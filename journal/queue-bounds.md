@@ -55,7 +55,7 @@ connections that are within the share B, so that one client's flood does not shu
 | The client's first message | 4 KiB, within 10 s | closed |
 | A frame | 6 MiB, within 60 s of its start | closed |
 | Unanswered requests other than reads, feeds, watches and lists | 32,768 | unavailable |
-| Producers with ids of their own, of a Go client before 0.8.0 | the last 65,536 to 131,072 that have published | the others' look-ups are [screened](uncompared-repeats.md#the-go-client-of-060) as if they had not |
+| Producers of a Go client before 0.8.0 | the last 65,536 to 131,072 that have published | the others' look-ups are [screened](uncompared-repeats.md#the-go-client-of-060) as if they had not |
 | Replies that the client has not read | 16 MiB | further large replies are unavailable, and a session's are shortened. At 128 MiB the connection is closed |
 | Large replies that all of a door's clients have not read | 128 MiB; 256 MiB, beyond at most about 100 KiB for each connection | at the first limit, pages shrink to 32 KiB, and a connection with any unread gets none; at the second, larger ones are unavailable |
 | A write that the client does not take | 60 s, or over HTTP 2 minutes | closed |

@@ -75,7 +75,7 @@ That client confirms repeats in its own process, from the answer to `FindInbox`,
 
 We had first written the fault as an assumption, which it is not.
 
-For version 8 the aim was to refuse that client, and keep the one of 0.7.0 working. That needs a difference that a door can see, and a comparison of the two sources found no usable one.
+For version 8 the aim was to refuse that client, and keep the one of 0.7.0 working. That needs a difference that a door can see, and a first comparison of the two sources found no usable one.
 
 | Where we looked | Result |
 | --- | --- |
@@ -84,21 +84,12 @@ For version 8 the aim was to refuse that client, and keep the one of 0.7.0 worki
 | A frame or a field that only the earlier one cannot read | Both pass over unknown frames, and fail at the same garbled ones. The one field that 0.7.0 dropped is in a message between nodes |
 | Datagrams, and the request for a bulletin | They differ, but a client may have neither UDP nor TLS |
 | Telling it to ask again in 20 s | 0.6.0 asks within 3.4 s, and 0.7.0 waits. But each failover would stall a producer for 5 s, and a paused client would pass for the later one |
-| **A version in the hello, from 0.8.0 on** | Chosen. It also stops 0.7.0, so the refusal is as narrow as we could make it |
+| **A version in the hello, from 0.8.0 on** | Chosen, but alone it also stops 0.7.0 |
 
-Only the look-up of a used id of the program's own is screened. A running producer needs that too, after a failover, and the command makes one when it ends. So the door notes how far each producer has sent on the connection.
-
-| The look-up | Gets |
-| --- | --- |
-| Is the first since a publish, and the inbox has come no further than that producer has sent | The plain answer. Even 0.6.0 then compares all repeats, by its running checksum |
-| Comes on a client's first connection, which has had no publish of that producer | A refusal that names the cause, since the producer is being opened |
-| Is any other | The answer with all events doubted but the latest, unless the opening covers them. The client can go on from the next number, and refuses the repeats that it might not compare |
-
-We first answered only after a refused publish, which failed the command's last look-up. We then kept the last 2,048 marks of a connection, and refused all other look-ups.
+So the first fixes tried to make the refusal narrow. We first answered only after a refused publish, which failed the command's last look-up. We then kept the last 2,048 marks of a connection, and refused all other look-ups.
 That stopped [programs with many producers](bugs/earlier-go-program-with-many-producers-stops-at-one-fault.md), and [a command whose door had restarted](bugs/earlier-publish-command-fails-after-one-restart-of-its-door.md).
-
-A running producer still stops, and loses nothing, if it asks about several repeats that it has not sent on that connection. That happens if the connection breaks between the answer to a repeated publish and the answer to its look-up,
-or if it is replaying at `upgrade finish`. These ways to keep it going were weighed against the clients' source, and not built.
+We then noted how far each producer had sent on the connection, and doubted the earlier events in any other answer. That still [stopped a producer of 0.7.0](bugs/producer-of-0.7.0-stops-if-it-changes-its-door-during-a-look-up.md)
+that changed its door during a look-up. We had guessed that this would take two faults, but a client also leaves a door that has lost its leader. These ways to keep it going were weighed against the clients' source, and not built.
 
 | The door | Against it |
 | --- | --- |
@@ -106,6 +97,36 @@ or if it is replaying at `upgrade finish`. These ways to keep it going were weig
 | Gives an answer that only an open producer can use | Both pass it to the same function with the same number and epoch. They differ only in the running checksum, whose absence makes 0.6.0 compare less |
 | Has the client publish again before it asks | An error either ends the producer or has the look-up repeated. A lower next number ends it or, if it is just the producer's own, needs a number that the look-up does not name |
 | Keeps answering a replay that began before `upgrade finish` | It may be one of 0.6.0, whose loss would then outlast the upgrade |
+| Confirms repeated publishes itself, so that no running producer asks | After a pushback the client sends one publish at a time, cut anew, and the inbox has no checksum for its end |
+| Has the state note which client stored the latest events | It needs a name for the client and a new field in each publish, and lets a process of 0.6.0 reopen its own id |
+| Sends an answer whose `oneof` the two releases merge differently | 0.7.0 added no member to any |
 
-Besides the client of 0.5.0, which knows no doubt, two losses remain a known issue. One is an issued id that was saved and given again. Every producer of 0.7.0 has such an id by default, and the same rule would stop some of them in a double fault.
-The other is two producers of one client that use the same id at the same time, whose look-ups a door cannot tell apart.
+### Telling 0.7.0 from 0.6.0
+
+We had looked only for something that the earlier client cannot read. The reverse exists: 0.7.0 knows `Welcome.door_name`, and hangs up if that is not UTF-8, while 0.6.0 passes over it.
+And every client repeats the last `Welcome.founding` in its hellos, so a door can leave a mark there for all other doors, with no state and no clock.
+
+The door sends a Welcome with a marked founding, and in the same write one with the true founding and such a name. A client of 0.7.0 or 0.7.1 keeps the mark, connects again, and sends its calls again, as after any broken connection.
+An earlier one loses the mark, and reads the refusal that follows. From version 8, this is what a client that names no version gets for a used id, whether that is its own or was issued.
+
+| The look-up | Gets |
+| --- | --- |
+| Comes on a connection whose hello had the mark | The plain answer |
+| Is the first since a publish, and the inbox has come no further than that producer has sent on the connection | The plain answer. Even 0.6.0 then compares all repeats, by its running checksum |
+| Is any other | The two Welcomes, and then a refusal that names the cause |
+
+The second row is not needed for 0.7.0. But without it every busy producer's client would connect again at the first failover, just when the doors have the least room for handshakes, and every command of 0.6.0 would fail after it had stored its lines.
+
+A standby whose hello had no mark is dropped in the same way once it has become the active connection. Its Welcomes leave the founding out, or else adopting it would wipe out the mark, and a client with slow look-ups could go round for ever.
+
+A program of 0.7.0 with 60 producers in six clients, half of them named, published, resumed and replayed for 15 s while its connections were cut after 100 ms or 1 s on average or not at all, with and without UDP, and with reads that were 40 ms late.
+No producer stopped, and each of about 680,000 events was stored once and in order. A program of 0.6.0 tried other events under a used id 45,503 times, across 285 connections, and had none confirmed.
+
+### What remains
+
+Two losses with a client of 0.6.0 remain a known issue. Each also needs other events under numbers that are taken, which the manual forbids.
+
+- Two of its producers use one id at the same time. Their publishes and look-ups are the same bytes, so one can take the answer that the other has earned. Only dropping the second row would end that, at the cost above.
+- It keeps the mark if its connection ends, or it writes a hello, between the two Welcomes. We have not seen that happen. Nothing that only 0.7.0 sends could prove more, since that client reads no further.
+
+A marked client is refused as a stranger by a door of 0.7.0, which it meets only if a recovery takes the cluster back to version 7 and the nodes are then downgraded. It must then be restarted.

@@ -185,7 +185,7 @@ func (c *conn) handshake() error {
 	c.frames.Limit, c.frames.Admit, c.frames.Unasked = maxClientFrame, c.awaitRoom, sampleBytes
 	c.isStandby = hello.GetStandby()
 	if hello.GetVersion() == 0 {
-		c.earlier = newEarlierProducers(&hello)
+		c.earlier = new(earlierProducers)
 	}
 	if err := d.admitKeyed(c); err != nil {
 		return err

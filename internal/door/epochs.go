@@ -20,7 +20,7 @@ func (d *Door) onEpoch(lost bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.conns {
-		if chain.FoundedAfter(c.founding.Load()) { // it came before the door could tell
+		if c.isStranger(chain) { // it came before the door could tell
 			_ = c.raw.Close()
 		}
 	}
@@ -58,7 +58,7 @@ func ExpectFounding(ctx context.Context, founding uint64) error {
 }
 
 func (c *conn) expectFounding(founding uint64) error {
-	if c.founding.Store(founding); !c.door.upstream.Epochs().FoundedAfter(founding) {
+	if c.founding.Store(founding); !c.isStranger(c.door.upstream.Epochs()) {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "cluster %s has been founded again since this client first reached it, "+

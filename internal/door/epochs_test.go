@@ -105,3 +105,25 @@ func TestAClientThatCameBeforeTheDoorKnewOfAnotherFoundingIsDropped(t *testing.T
 		t.Errorf("the next hello got %v", &refusal)
 	}
 }
+
+func TestAnEarlierClientsMarkOutlastsItsOtherConnections(t *testing.T) {
+	r := newRig(t)
+	r.leads(r.servers[0], 9, []*pb.Epoch{firstEpoch}, 1)
+	r.until("the door names the founding", func() bool {
+		r.door.mu.Lock()
+		defer r.door.mu.Unlock()
+		return r.door.welcome.GetFounding() == 1
+	})
+	hello := func(founding uint64) *client {
+		c := r.connect()
+		c.send(wire.TypeHello, wire.AppendMessage(nil, &pb.Hello{Founding: founding}))
+		return c
+	}
+	for named, want := range map[uint64]uint64{0: 1, 1: 0, 1 ^ foundingMark: 0} {
+		var w pb.Welcome
+		if must(0, wire.ParseMessage(hello(named).expect(wire.TypeWelcome), &w)); w.GetFounding() != want {
+			t.Errorf("a hello with the founding %x was told %x", named, w.GetFounding())
+		}
+	}
+	hello(7 ^ foundingMark).expect(wire.TypeError)
+}

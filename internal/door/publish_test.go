@@ -37,26 +37,16 @@ func TestOnlyAClientThatCannotNameAnEpochIsStoppedForIt(t *testing.T) {
 	}
 }
 
-// confirms reports whether an earlier client could confirm repeats from its look-up of a producer, in the inbox with that first shard.
-func confirms(t *testing.T, e *earlierProducers, shard uint32, producer, next uint64) bool {
-	t.Helper()
-	found := &pb.Inbox{FirstShard: shard, Next: next, RunningSum: 5}
-	if e.screen("log", inbox.Producer{Sum: producer}, found) != nil {
-		return false
-	} else if found.GetDoubted() >= next {
-		t.Errorf("it cannot go on from %d after %v", next, found)
-	}
-	return found.GetDoubted() < next-1
+// confirms reports whether a client of 0.6.0 gets the answer to its look-up of a producer, in the inbox with that first shard.
+func confirms(e *earlierProducers, shard uint32, producer, next uint64) bool {
+	return e.noteLookUp(inbox.Producer{Sum: producer}, &pb.Inbox{FirstShard: shard, Next: next, RunningSum: 5})
 }
 
 func TestAnEarlierClientConfirmsRepeatsOnlyIfItWillCompareThem(t *testing.T) {
-	for _, founding := range []uint64{0, 1} {
-		e, head := newEarlierProducers(&pb.Hello{Founding: founding}), &inbox.Head{Before: 1}
-		if err := e.screen("log", head.Producer, &pb.Inbox{Next: 50}); (err == nil) != (founding != 0) {
-			t.Errorf("with the founding %d, a look-up with no publish before it gave %v", founding, err)
-		}
+	for _, birth := range []uint64{0, 1} {
+		e, head := new(earlierProducers), &inbox.Head{Producer: inbox.Producer{Birth: birth}, Before: 1}
 		want := func(when string, shard uint32, next uint64, told bool) {
-			if confirms(t, e, shard, 0, next) != told {
+			if confirms(e, shard, 0, next) != told {
 				t.Errorf("%s, want it to confirm: %v", when, told)
 			}
 		}
@@ -86,7 +76,7 @@ func TestAnEarlierClientsProducersDoNotPushEachOtherOut(t *testing.T) {
 	for end := range uint64(3 * mostEarlierProducers) {
 		publish(end%100, 50+end)
 	}
-	if !confirms(t, &e, 1, 2*mostEarlierProducers, 50) {
+	if !confirms(&e, 1, 2*mostEarlierProducers, 50) {
 		t.Error("a producer is forgotten")
 	}
 	if len(e.recent)+len(e.older) > 2*mostEarlierProducers {
@@ -94,14 +84,10 @@ func TestAnEarlierClientsProducersDoNotPushEachOtherOut(t *testing.T) {
 	}
 }
 
-// Its look-up is then the same as that of a new producer of 0.6.0, which would lose events.
-func TestKnownBugAnEarlierProducerStopsIfItAsksAboutRepeatsOnANewConnection(t *testing.T) {
-	id, events := must(inbox.ParseID("log")), make([]wire.Message, 2)
-	at := inbox.Mark{Epoch: 1, Number: 20, Sum: 7}
-	_, after := inbox.NewCoder(nil, id).Code(nil, 0, at, events)
-	found := &pb.Inbox{Epoch: 1, Next: after.Number, RunningSum: after.Sum, LastSum: uint32(wire.MessageSum(events[1]))}
-	must(inbox.Skip(found, id, at, events))
-	must(0, newEarlierProducers(&pb.Hello{Founding: 1}).screen("log", id, found))
-	_, err := inbox.Skip(found, id, at, events)
-	knownbug.Expect(t, pb.CodeOf(err) == pb.Code_CODE_CONFLICT, "a producer was refused its own repeats")
+// The second producer has sent other events up to number 30, and would confirm them by an answer that only the first has earned.
+func TestKnownBugTwoProducersOfAnEarlierClientPassForOne(t *testing.T) {
+	var e earlierProducers
+	e.notePublish(1, &inbox.Head{Before: 1}, 60)
+	e.notePublish(1, &inbox.Head{Before: 2}, 30)
+	knownbug.Expect(t, confirms(&e, 1, 0, 60), "a producer that has not come as far as the inbox was answered")
 }

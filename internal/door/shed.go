@@ -35,6 +35,6 @@ func (d *Door) shed(s *pb.Shed) {
 	}
 	w := d.currentWelcome()
 	w.MoveTo, best.askedToMove = s.GetTo(), true
-	best.out.SendMessage(wire.TypeWelcome, w)
+	best.sendWelcome(w, wire.AppendMessage(nil, w))
 	d.cfg.Logger.Info("a busy client is sent to a door with less load", "client", best.raw.RemoteAddr(), "to", s.GetTo(), "bytes_per_s", best.load.rate)
 }

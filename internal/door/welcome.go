@@ -113,9 +113,10 @@ func (d *Door) tellSome(n int) {
 	if n = min(n, len(d.untold)); n == 0 {
 		return
 	}
-	coded := wire.AppendMessage(nil, d.currentWelcome())
+	w := d.currentWelcome()
+	coded := wire.AppendMessage(nil, w)
 	for _, c := range d.untold[:n] {
-		c.out.Send(wire.TypeWelcome, func(b []byte) []byte { return append(b, coded...) })
+		c.sendWelcome(w, coded)
 	}
 	clear(d.untold[:n])
 	d.untold = d.untold[n:]
@@ -157,7 +158,7 @@ func (d *Door) greet(c *conn) {
 	c.welcomed = true
 	d.unlistKeyless(c)
 	w.Spared = spared
-	c.out.SendMessage(wire.TypeWelcome, w)
+	c.sendWelcome(w, wire.AppendMessage(nil, w))
 }
 
 // LeaveWithinMs returns the time over which clients should leave this door, which is slow or drains, or 0 if they should stay.

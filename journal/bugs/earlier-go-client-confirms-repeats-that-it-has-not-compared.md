@@ -19,9 +19,9 @@ From version 8 on, a door keeps that answer from a Go client that does not name 
 
 ## Cost
 
-A door cannot tell 0.6.0 from 0.7.0 or 0.7.1, so Go programs and commands of those can no longer count on opening a used id of their own. For each of their publishes under one, the door writes an entry in a map.
+A door could not tell 0.6.0 from 0.7.0 or 0.7.1, so this [stopped Go programs and commands of those too](producer-of-0.7.0-stops-if-it-changes-its-door-during-a-look-up.md), until it could. For each of their publishes, the door writes an entry in a map.
 
 ## Test
 
-`TestAnEarlierCommandMayNotGoOnWithAnIDOfItsOwn` and `TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers` in internal/testing/operations run the earlier commands.
+`TestAnEarlierCommandMayNotGoOnWithAUsedID` and `TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers` in internal/testing/operations run the earlier commands.
 `TestAnEarlierClientConfirmsRepeatsOnlyIfItWillCompareThem` in internal/door tests the rule.

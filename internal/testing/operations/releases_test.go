@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/testing/releases"
 )
 
@@ -51,13 +50,15 @@ func (c cluster) publishWith(program, producer, from, lines string) (string, err
 	return string(out), err
 }
 
-func TestAnEarlierCommandMayNotGoOnWithAnIDOfItsOwn(t *testing.T) {
+func TestAnEarlierCommandMayNotGoOnWithAUsedID(t *testing.T) {
 	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
-	_, err := c.publishWith(earlier, "scans.csv", "1", longHeader+"a\nb\nc\nd\n")
-	check(t, err)
-	if out, err := c.publishWith(earlier, "scans.csv", "17", "x\ny\nz\nd\n"); err == nil || !strings.Contains(out, "0.8.0 or later") {
-		t.Errorf("other lines under numbers that were taken got %v: %s", err, out)
+	for _, producer := range []string{"scans.csv", c.issueProducer(t)} {
+		_, err := c.publishWith(earlier, producer, "1", longHeader+"a\nb\nc\nd\n")
+		check(t, err)
+		if out, err := c.publishWith(earlier, producer, "17", "x\ny\nz\nd\n"); err == nil || !strings.Contains(out, "0.8.0 or later") {
+			t.Errorf("other lines under numbers that %s had taken got %v: %s", producer, err, out)
+		}
 	}
 }
 
@@ -124,14 +125,40 @@ func TestAnEarlierCommandWithAnIDOfItsOwnOutlastsFailovers(t *testing.T) {
 	stored(len(c.Servers)*lines + 1)
 }
 
-// The command of 0.6.0 confirms repeats in its own process, from an answer that every producer of 0.7.0 needs after a failover.
-func TestKnownBugTheEarlierCommandConfirmsRepeatsUnderAnIssuedID(t *testing.T) {
-	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
+// Each part of a replay is confirmed by a look-up, which here comes on a connection that has had no publish.
+func TestTheLastReleasesCommandReplaysThroughRestartsOfItsDoor(t *testing.T) {
+	c, earlier := startSets(t, local.Config{Servers: 1}), releases.Earlier(t)
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	const part = 200_000 // more than a pipe holds, so the command has opened its producer when a write ends
+	lines, stored := strings.Repeat("scan\n", part), 0
+	for _, producer := range []string{"scans.csv", c.issueProducer(t)} {
+		_, err := c.publishWith(earlier, producer, "1", lines+lines)
+		check(t, err)
+		if out, err := c.publishWith(earlier, producer, "1", lines+"other\n"+lines); err == nil || !strings.Contains(out, "already published other events") {
+			t.Errorf("other lines under numbers that were taken got %v: %s", err, out)
+		}
+		cmd := exec.Command(earlier, "publish", "in", "--producer", producer)
+		cmd.Env, cmd.Stderr = c.env(), t.Output()
+		in, err := cmd.StdinPipe()
+		check(t, err)
+		check(t, cmd.Start())
+		for range 3 {
+			_, err = in.Write([]byte(lines))
+			check(t, err)
+			c.Servers[0].Kill()
+			check(t, c.Servers[0].Start(deadline(t)))
+		}
+		check(t, errors.Join(in.Close(), cmd.Wait()))
+		c.awaitPublished(t, producer, 3*part)
+		stored += 3 * part
+	}
+	if last := succeeds(t, c.command("read", "in/0", "--from", fmt.Sprint(stored))); strings.Count(last, "scan") != 1 {
+		t.Errorf("want %d events, and from the last on there are: %.200s", stored, last)
+	}
+}
+
+func (c cluster) issueProducer(t *testing.T) string {
 	var issued struct{ Producer string }
 	check(t, json.Unmarshal([]byte(c.post("Publish", `{"inbox": "in"}`)), &issued))
-	_, err := c.publishWith(earlier, issued.Producer, "1", longHeader+"a\nb\nc\nd\n")
-	check(t, err)
-	_, err = c.publishWith(earlier, issued.Producer, "17", "x\ny\nz\nd\n")
-	knownbug.Expect(t, err == nil, "other lines were confirmed under numbers that were taken")
+	return issued.Producer
 }
