@@ -7,6 +7,9 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
+// refusalBeats is how long a push keeps away from a server that has refused it.
+const refusalBeats = 10 * beatsPerSecond
+
 // takePushed reports whether a reply is the next page of a push. The first page decides the server.
 func (qs *Queries) takePushed(q *query, from *link, number uint64) bool {
 	if q.pushed == 0 {
@@ -30,10 +33,12 @@ func (qs *Queries) takePushed(q *query, from *link, number uint64) bool {
 }
 
 // reconsiderPush ends a feed's push once the feed would go elsewhere if it asked again. A push lasts for as long as its feed
-// is behind, so one that fell to the leader in a bad moment would stay there. It runs at each beat.
+// is behind, so one that fell to the leader, or to another share's follower, in a bad moment would stay there. It runs at each beat.
 func (qs *Queries) reconsiderPush(q *query, now int64) {
 	if q.pushed == 0 || !q.route.behind || now-q.sentAt < beatsPerSecond {
 		return
+	} else if now-q.sentAt >= refusalBeats {
+		q.tried = nil
 	}
 	if best, _ := qs.upstream.pick(q.route, q.tried); best != nil && best != q.at {
 		qs.endPush(q)

@@ -2,7 +2,11 @@ package upstream
 
 import (
 	"bytes"
+	"maps"
+	"net"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -69,5 +73,102 @@ func TestAFeedThatIsBehindKeepsOffTheLeader(t *testing.T) {
 	followerSays(true, false)
 	if len(ended) == 0 {
 		t.Fatal("a push stays at a follower that is slow")
+	}
+}
+
+// doorBefore returns the queries of a door whose links, in the given order, lead nowhere. Server 1 leads.
+func doorBefore(t *testing.T, own uint64, servers ...uint64) *Queries {
+	u := New(t.Context(), Config{Server: own, Net: doortest.Network(t, own)})
+	for _, id := range servers {
+		conn, far := net.Pipe()
+		_ = far.Close()
+		l := &link{upstream: u, id: id, topology: &pb.Topology{Serving: true}, queries: wire.NewOutbox(conn, MaxLinkSend)}
+		if u.links = append(u.links, l); id == 1 {
+			u.leader = l
+		}
+	}
+	return u.Queries
+}
+
+// lateShare is a share that is behind. Like a client, it asks again whenever its push ends, and names its last server.
+type lateShare struct {
+	door *Queries
+	feed *pb.FeedRequest
+	at   uint64
+	q    *query
+}
+
+func (s *lateShare) keepReading() {
+	if qs := s.door; s.q == nil || qs.pending[s.q.id] == nil {
+		qs.Add(&pb.Request{Body: &pb.Request_Feed{Feed: s.feed}, PreferServer: s.at}, func([]byte) {})
+		s.q = qs.pending[qs.last]
+	}
+	s.at = s.q.at.id
+	s.door.takePushed(s.q, s.q.at, s.q.pushed+1)
+}
+
+func TestSharesThatAreBehindSpreadOverTheFollowers(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		doors []*Queries
+		feed  *pb.FeedRequest
+	}{
+		"a group at one gateway":       {[]*Queries{doorBefore(t, 0, 1, 2, 3)}, &pb.FeedRequest{Group: "g"}},
+		"a group at two gateways":      {[]*Queries{doorBefore(t, 0, 1, 2, 3), doorBefore(t, 0, 3, 2, 1)}, &pb.FeedRequest{Group: "g"}},
+		"a group at a follower's door": {[]*Queries{doorBefore(t, 2, 1, 2, 3)}, &pb.FeedRequest{Group: "g"}},
+		"a feed in shares":             {[]*Queries{doorBefore(t, 0, 1, 2, 3)}, &pb.FeedRequest{Parts: 8}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var shares []*lateShare
+			for part := range 8 {
+				s := &lateShare{door: c.doors[part%len(c.doors)], feed: proto.CloneOf(c.feed), at: 2}
+				s.feed.Part, shares = uint32(part), append(shares, s)
+			}
+			thirdLags := func(lagging bool) {
+				for _, qs := range c.doors {
+					l, _ := qs.upstream.pick(route{server: 3}, nil)
+					l.topology.Lagging = lagging
+				}
+			}
+			expect := func(when string, seconds int64, want map[uint64]int) {
+				t.Helper()
+				for range seconds {
+					for _, qs := range c.doors {
+						qs.onBeat(qs.upstream.beats.Add(beatsPerSecond))
+					}
+					for _, s := range shares {
+						s.keepReading()
+					}
+				}
+				got := map[uint64]int{}
+				for _, s := range shares {
+					got[s.at]++
+				}
+				if !maps.Equal(got, want) {
+					t.Fatalf("%s, the servers have %v shares, want %v", when, got, want)
+				}
+			}
+			gathered, even := map[uint64]int{2: 8}, map[uint64]int{2: 4, 3: 4}
+
+			thirdLags(true)
+			expect("while a follower is slow", 2, gathered)
+			thirdLags(false)
+			expect("once it is well", 1, even)
+			settled := c.doors[0].last
+			if expect("later", 30, even); c.doors[0].last != settled {
+				t.Error("pushes were ended though they were spread")
+			}
+
+			for _, s := range shares {
+				if s.at == 3 {
+					s.door.endPush(s.q)
+					s.door.Add(&pb.Request{Body: &pb.Request_Feed{Feed: s.feed}, PreferServer: s.at}, func([]byte) {})
+					s.q = s.door.pending[s.door.last]
+					_ = s.door.onReply(s.q.at, append(wire.AppendID(nil, s.q.id), wire.Failure(pb.Code_CODE_UNAVAILABLE, "not now")...))
+				}
+			}
+			expect("after it has refused", 2, gathered)
+			expect("long after that", 10, even)
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -22,6 +24,19 @@ type route struct {
 	// feed says that the query is for a feed's pages, and behind that the feed's last page did not catch up. Such a feed
 	// needs a server's cores and link for a long time, and does not mind a moment's wait. See journal/the-leaders-link.md.
 	feed, behind bool
+	// share is 0 unless the feed is one of several shares, which have consecutive numbers here.
+	share uint64
+}
+
+// spreads reports whether the route's share decides among equal servers. Every door then deals a feed's shares in the same
+// way, wherever each was last, so that they cannot gather at one follower.
+func (r route) spreads() bool { return r.behind && r.share != 0 }
+
+func shareOf(feed *pb.FeedRequest) uint64 {
+	if feed.GetGroup() == "" && feed.GetParts() <= 1 {
+		return 0
+	}
+	return 1 + uint64(crc32.ChecksumIEEE([]byte(feed.GetGroup()+feed.GetPrefix()))) + uint64(feed.GetPart())
 }
 
 // minds reports whether a server lags in a way that matters on the route.
@@ -47,20 +62,16 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 		return route{server: u.cfg.Server}
 	}
 	feed := req.GetFeed() != nil
-	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0, current: req.GetRead().GetStale(), feed: feed, behind: feed && req.GetPreferServer() != 0}
+	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0, current: req.GetRead().GetStale(),
+		feed: feed, behind: feed && req.GetPreferServer() != 0, share: shareOf(req.GetFeed())}
 }
 
-// pick returns a live link on the route, other than those tried, and its outbox for queries.
-// It prefers a server that is serving, among those one that does not lag, then the nearest, then the route's choice, then one that is not
-// leading while bundles wait for it or a feed is behind, and then the door's own.
+// pick returns the best live link on the route, other than those tried, and its outbox for queries. Equal ones take turns.
 func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.turn++
-	var best *link
-	bestRank := 0
-	for i := range u.links {
-		l := u.links[(i+u.turn)%len(u.links)]
+	best, bestRank := make([]*link, 0, 8), 0
+	for _, l := range u.links {
 		if !l.takesQueries() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) || (r.current && u.hasLeft(l.topology)) {
 			continue
 		}
@@ -68,32 +79,51 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		if r.allowsAny() && slices.ContainsFunc(u.links, func(other *link) bool { return other.readsMoreSets(l.topology) }) {
 			continue
 		}
-		rank := 1 + 8*(transport.MostRemote-u.cfg.Net.Remoteness(l.id, l.zone))
-		if l.topology.GetServing() {
-			rank += 128
-		}
-		if !r.minds(l.topology) {
-			rank += 64
-		}
-		if l.id == r.prefer && r.insist {
-			rank += 256
-		} else if l.id == r.prefer && l != u.leader || r.forAppends && l.id == u.cfg.Server {
-			rank += 4
-		}
-		if r.forAppends && l == u.leader || !r.forAppends && (l != u.leader || len(u.inFlight) == 0 && (!r.behind || l.id == u.cfg.Server)) {
-			rank += 2
-		}
-		if l.id == u.cfg.Server {
-			rank++
-		}
-		if rank > bestRank {
-			best, bestRank = l, rank
+		if rank := u.rank(r, l); rank > bestRank {
+			best, bestRank = append(best[:0], l), rank
+		} else if rank == bestRank {
+			best = append(best, l)
 		}
 	}
-	if best == nil {
+	if len(best) == 0 {
 		return nil, nil
 	}
-	return best, best.queries
+	turn := r.share
+	if r.spreads() {
+		slices.SortFunc(best, func(a, b *link) int { return cmp.Compare(a.id, b.id) })
+	} else {
+		u.turn++
+		turn = u.turn
+	}
+	l := best[turn%uint64(len(best))]
+	return l, l.queries
+}
+
+// rank prefers a server that is serving, among those one that does not lag, then the nearest, then the route's choice, then one that is not
+// leading while bundles wait for it or a feed is behind, and then the door's own. Shares that spread take all followers for equal in the last three.
+func (u *Upstream) rank(r route, l *link) int {
+	rank := 1 + 8*(transport.MostRemote-u.cfg.Net.Remoteness(l.id, l.zone))
+	if l.topology.GetServing() {
+		rank += 128
+	}
+	if !r.minds(l.topology) {
+		rank += 64
+	}
+	if r.spreads() && l != u.leader {
+		return rank + 2
+	}
+	if l.id == r.prefer && r.insist {
+		rank += 256
+	} else if l.id == r.prefer && l != u.leader || r.forAppends && l.id == u.cfg.Server {
+		rank += 4
+	}
+	if r.forAppends && l == u.leader || !r.forAppends && (l != u.leader || len(u.inFlight) == 0 && (!r.behind || l.id == u.cfg.Server)) {
+		rank += 2
+	}
+	if l.id == u.cfg.Server {
+		rank++
+	}
+	return rank
 }
 
 // hasBetterServer reports whether some server is ready, and free of a trouble that a topology tells of.

@@ -95,7 +95,7 @@ type Upstream struct {
 	leader       *link       // nil if it has stepped down or its link is broken
 	sentTo       *link       // the last leader, even then
 	inFlight     []sent      // in the order sent
-	turn         int         // spreads queries over the servers
+	turn         uint64      // spreads queries over the servers
 	cutOffBeats  int         // in a row, in which no leader was heard
 }
 
