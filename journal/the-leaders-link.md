@@ -50,6 +50,6 @@ These are single runs, on other machines each, whose rate rose from 800,000 to 1
 ## What is left
 
 - **A busy follower serves a feed more slowly than the leader did.** In the last minute's profile the feed ran at one follower alone, which gave it 0.45 of a core. Of its pages, about three waited for a turn and two for the state's lock.
-  A push stays at its follower, so nothing spreads the shares again once they have gathered.
+  A push stayed at its follower, so nothing spread the shares again once they had gathered. [Both were changed later](bugs/shares-that-are-behind-gather-at-one-follower.md).
 - The leader still fetches until it is late, so its link stays nearly full at a rate that it just keeps up with.
 - A follower's checks wait for the network too. The followers held up to 23 windows.

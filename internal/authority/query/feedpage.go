@@ -75,6 +75,7 @@ type feedPage struct {
 	moves   []uint64
 	ranges  []wire.ShardID
 	whole   []wire.ShardID // see state.Machine.PoolsUnder
+	pooled  state.PoolStreams
 	memory  *memory
 	log     state.LogView
 	// For a share that was moved to a time: where events that are late enough may lie, and how far those stretches cover the freed ones.
@@ -155,7 +156,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
 		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)
-		f.lineage = m.FeedLineage()
+		f.lineage, f.pooled = m.FeedLineage(), m.PoolStreams()
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
 			if f.probing {

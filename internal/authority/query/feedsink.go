@@ -46,12 +46,14 @@ func (f *feedPage) endStream() {
 	}
 }
 
-// look reports whether a stream is under the feed's prefix. It takes the state machine's lock once for each change of stream.
+// look reports whether a stream is under the feed's prefix. It takes the state machine's lock only for a shard that is in no pool.
 func (f *feedPage) look(id wire.ShardID) bool {
 	if f.kept == 0 || id != f.shard {
 		f.endStream()
 		f.shard = id
-		f.server.Peek(f.lookUpStream)
+		if f.page.name, f.kept = f.pooled.Look(f.page.name[:0], id); f.kept == 0 {
+			f.server.Peek(f.lookUpStream)
+		}
 		f.wanted = prefix.Covers(f.prefix, f.page.name)
 	}
 	return f.wanted
@@ -59,9 +61,15 @@ func (f *feedPage) look(id wire.ShardID) bool {
 
 // nameStream notes the name and the first kept number of the present stream.
 func (f *feedPage) nameStream(m *state.Machine) {
-	if f.page.name, f.kept = m.AppendName(f.page.name[:0], f.shard), 1; m.LastTrim() != 0 && int(f.shard) < m.Shards() {
-		f.kept, _ = m.Bounds(f.shard)
+	f.page.name, f.kept = m.AppendName(f.page.name[:0], f.shard), keptOf(m, f.shard)
+}
+
+func keptOf(m *state.Machine, id wire.ShardID) wire.Seq {
+	if m.LastTrim() == 0 || int(id) >= m.Shards() {
+		return 1
 	}
+	first, _ := m.Bounds(id)
+	return first
 }
 
 // Stretch implements storage.PageSink.
@@ -151,6 +159,8 @@ func (f *feedPage) cutBefore(id wire.ShardID, e storage.Event) {
 func (f *feedPage) Gone(id wire.ShardID, before wire.Seq, index uint64) {
 	if f.cut != nil || !f.look(id) {
 		return
+	} else if before > f.kept { // the trim may have come since the page began
+		f.server.Peek(func(m *state.Machine) { f.kept = keptOf(m, id) })
 	}
 	began, passed := f.beforeResizes(id, before, index)
 	if passed {

@@ -38,6 +38,8 @@ type rig struct {
 	secrets   uint64
 	bent      atomic.Pointer[bentHistory] // if set, stands before the node's history
 	forApply  atomic.Pointer[func()]      // see betweenBatches
+	// aroundPage, if set, is given the next reading of a feed's page from the node, and must call it.
+	aroundPage atomic.Pointer[func(ctx context.Context, read func())]
 }
 
 type bentHost struct {
@@ -47,10 +49,27 @@ type bentHost struct {
 
 func (h bentHost) Set(set wire.SetID) storage.History {
 	bent := h.rig.bent.Load()
-	if bent == nil {
+	if h.rig.aroundPage.Load() != nil {
+		return pagedHistory{h.Host.Set(set), h.rig}
+	} else if bent == nil {
 		return h.Host.Set(set)
 	}
 	return bentHistory{h.Host.Set(set), h.Host, bent.beforeRead}
+}
+
+type pagedHistory struct {
+	storage.History
+	rig *rig
+}
+
+func (h pagedHistory) Page(ctx context.Context, at storage.At, q storage.PageQuery, to storage.PageSink) (place *pb.FeedPlace, err error) {
+	read := func() { place, err = h.History.Page(ctx, at, q, to) }
+	if around := h.rig.aroundPage.Swap(nil); around != nil {
+		(*around)(ctx, read)
+	} else {
+		read()
+	}
+	return place, err
 }
 
 // bentHistory has lost its bundles, and fails a read if beforeRead does.

@@ -188,9 +188,13 @@ func (m *Machine) AppendName(dst []byte, id wire.ShardID) []byte {
 		return dst
 	}
 	if p, index := m.poolOf(id); p != nil {
-		return strconv.AppendUint(append(append(dst, p.name...), '/'), uint64(index), 10)
+		return p.appendName(dst, index)
 	}
 	return append(dst, m.names.of(id)...)
+}
+
+func (p *pool) appendName(dst []byte, index uint32) []byte {
+	return strconv.AppendUint(append(append(dst, p.name...), '/'), uint64(index), 10)
 }
 
 func (m *Machine) name(id wire.ShardID) string {
