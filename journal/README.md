@@ -63,6 +63,7 @@ The last column marks each entry whose design has been replaced since.
 | [worker-state](worker-state.md) | Snapshots of a block's state, with no change to the servers | |
 | [admission](admission.md) | New workers wait once renewals fill the nodes, and a leader that is only busy stays | |
 | [accepting-last](accepting-last.md) | One full door closes all, and new clients get only the CPU that is left | |
+| [excuses](excuses.md) | Expiries and revokes wait while something holds healthy workers up | |
 | [storms-left](storms-left.md) | The targets for overloads and faults that are missed, what bounds each, and the count of rules | |
 | [export](export.md) | Copying a group to Kafka, and to Parquet files exactly once; whose a place is, and the history of a record | |
 | [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |

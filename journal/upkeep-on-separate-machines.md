@@ -152,8 +152,8 @@ Both runs are of fd096692, in which the merger uploaded. They were not repeated 
 It ended after 286 s, which is how long the follower's claim on a run of that size lasted. That code is gone.
 
 **The leases** were probably recalled, since shards began to move for their load ten seconds before the appends stopped. Our first guess was that the recalls had run out after six lease times. `recalls-beside-full-disks` shows such losses on two cores, and after only one lease time:
-a worker asks for no extension while a set refuses all appends, but the pool goes on moving shards. It lost 6 or 10 leases in each of four runs, one of them with the nodes of 93bd355b, and none without the recalls. This is a known issue.
-Nothing was tried yet. A pool could hold back its moves while a set takes no appends.
+a worker asks for no extension while a set refuses all appends, but the pool goes on moving shards. It lost 6 or 10 leases in each of four runs, one of them with the nodes of 93bd355b, and none without the recalls.
+It has [since been fixed](bugs/recall-beside-full-disks-costs-a-lease.md).
 
 ## What stands in the way
 

@@ -47,6 +47,11 @@ for flaw in NO_HOLDER_MARGIN NO_SERVICE_MARGIN NO_EXTRA_CAP UNCAPPED_TICKS FROM_
   expect unsafe lease FLAW=$flaw
 done
 
+expect safe excuse FLAW=NONE
+for flaw in NO_EXCUSE NO_BOUND ADDS_UP TELLS; do
+  expect unsafe excuse FLAW=$flaw
+done
+
 expect safe incarnation FLAW=NONE SERIALS=2 REBOOTS=2
 for flaw in NO_DISK NO_WAIT SAME_ROUND; do
   expect unsafe incarnation FLAW=$flaw SERIALS=2 REBOOTS=2

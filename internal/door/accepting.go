@@ -77,5 +77,6 @@ func (d *Door) giveWay(cores int) {
 	runtime.Gosched()
 	if rest := AcceptRest(clk.Now().Sub(began), cores); rest > 0 {
 		_ = clock.Sleep(d.ctx, clk, rest) // the listener has closed too
+		d.upstream.GaveWay(clk.Now().Sub(began))
 	}
 }

@@ -75,6 +75,11 @@ func TestADoorRestsBetweenConnectionsOnlyWhileTheClusterIsFullAndOtherWorkWaits(
 			if each := time.Since(began) / queued; l.closed != queued || each > 0 != c.rests || each > 200*time.Millisecond {
 				t.Errorf("%+v: the door has closed %d connections, and rested for %v after each", c, l.closed, each)
 			}
+			for _, want := range []bool{c.rests, false} {
+				if d.upstream.OnSecond(1, 0, false); d.upstream.KeepsWaiting() != want {
+					t.Errorf("%+v: the door says that it keeps connections waiting: %v", c, !want)
+				}
+			}
 		})
 	}
 }

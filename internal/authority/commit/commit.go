@@ -112,6 +112,13 @@ func (p *Path) NoteState(dealing bool, shortestLease time.Duration) {
 	p.shortestLease.Store(int64(shortestLease))
 }
 
+// NoteObstacles takes what this term's ticks carry from now on.
+func (p *Path) NoteObstacles(o wire.Obstacles) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lanes.Obstacles = o
+}
+
 // Next returns the entries of a round, as consensus.Proposer describes them.
 func (p *Path) Next(now clock.Instant, outran time.Duration) [][]byte {
 	p.mu.Lock()

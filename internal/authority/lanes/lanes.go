@@ -45,6 +45,8 @@ type Lanes struct {
 	ShortestLease time.Duration
 	// Outran is the total of the clock's moves that no tick may count.
 	Outran time.Duration
+	// Obstacles go with each tick.
+	Obstacles wire.Obstacles
 }
 
 // Lead drops everything and starts afresh in a term, or in none if it is 0. Doors send again what was dropped.
@@ -113,7 +115,7 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	l.asked = now
 	l.ticks.measure(now, l.Outran, &l.depth)
 	if !l.renewals.heldUp() { // no tick passes them, since it might end their sessions
-		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes)
+		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes, l.Obstacles)
 	}
 	// The tick may end a session. While appends make commits slow, a step that waited to hear of that would cost its takeover another commit.
 	if len(out) > 0 && l.appendBytes > 0 && (len(l.ticks.proposed) > 1 || l.depth.base > rareTickEvery) {

@@ -53,7 +53,7 @@ func (l *tickLane) measure(now clock.Instant, outran time.Duration, d *depth) {
 }
 
 // take follows measure, and adds a tick to out if one is due.
-func (l *tickLane) take(out [][]byte, now clock.Instant, shortestLease time.Duration, ahead int) [][]byte {
+func (l *tickLane) take(out [][]byte, now clock.Instant, shortestLease time.Duration, ahead int, o wire.Obstacles) [][]byte {
 	every := TickEvery
 	if shortestLease == 0 || len(l.proposed) > 0 {
 		every = rareTickEvery
@@ -64,7 +64,7 @@ func (l *tickLane) take(out [][]byte, now clock.Instant, shortestLease time.Dura
 		return out
 	}
 	l.last, l.logged, l.proposed = now, l.logged+moved, append(l.proposed, tick{now, moved, ahead})
-	return append(out, wire.TickEntry(moved))
+	return append(out, o.AppendTo(wire.TickEntry(moved)))
 }
 
 func (l *tickLane) unapplied() []tick { return l.proposed[l.applied:] }

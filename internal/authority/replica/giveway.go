@@ -26,7 +26,7 @@ const (
 	checkFolderEvery = time.Second
 )
 
-// placeTeller returns what runs at each beat, and tells consensus how well each server is placed to lead.
+// placeTeller returns what runs at each beat, and tells consensus how well each server is placed to lead. The ticks' obstacles follow from that too.
 func (r *Replica) placeTeller() func() {
 	var last controller.Placement
 	return func() {
@@ -34,7 +34,9 @@ func (r *Replica) placeTeller() func() {
 		if len(p.Zones) == 0 { // a new leader has no state to go by for a moment
 			p = controller.Placement{Preferred: last.Preferred}
 		}
-		r.node.SetPlaces(r.places(p), !slices.Equal(p.Preferred, last.Preferred))
+		places := r.places(p)
+		r.commits.NoteObstacles(r.obstacles(places))
+		r.node.SetPlaces(places, !slices.Equal(p.Preferred, last.Preferred))
 		last = p
 	}
 }

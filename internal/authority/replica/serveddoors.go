@@ -27,6 +27,8 @@ type service struct {
 	overloadedUntil atomic.Int64
 	// full is as in the door's latest probe.
 	full atomic.Bool
+	// waitingUntil is set while the door says that it keeps connections waiting.
+	waitingUntil atomic.Int64
 }
 
 func (s *service) noteProbe(p wire.LinkProbe, now int64) {
@@ -35,6 +37,9 @@ func (s *service) noteProbe(p wire.LinkProbe, now int64) {
 	}
 	if s.full.Store(p.Full); p.Overloaded {
 		s.overloadedUntil.Store(now + servedBeats)
+	}
+	if p.KeepsWaiting {
+		s.waitingUntil.Store(now + servedBeats)
 	}
 	s.noteArrival(now)
 }
@@ -62,21 +67,22 @@ func (d *doors) served(members []*pb.Member, now int64) (all, old int) {
 }
 
 func (d *doors) hasOverloaded(now int64) bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	for _, l := range d.links {
-		if now < l.service.overloadedUntil.Load() {
-			return true
-		}
-	}
-	return false
+	return d.anySays(func(s *service) bool { return now < s.overloadedUntil.Load() })
+}
+
+func (d *doors) keepWaiting(now int64) bool {
+	return d.anySays(func(s *service) bool { return now < s.waitingUntil.Load() })
 }
 
 func (d *doors) anyIsFull() bool {
+	return d.anySays(func(s *service) bool { return s.full.Load() })
+}
+
+func (d *doors) anySays(says func(*service) bool) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for _, l := range d.links {
-		if l.service.full.Load() {
+		if says(&l.service) {
 			return true
 		}
 	}

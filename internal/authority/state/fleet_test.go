@@ -15,10 +15,11 @@ const fleetLease = 10 * time.Second
 // fleet is many well-behaved workers of one pool, on a network with no delay.
 type fleet struct {
 	*rig
-	random  *rand.Rand
-	now     time.Duration
-	workers []*worker // by secret, from 1
-	behind  []*worker
+	random    *rand.Rand
+	now       time.Duration
+	workers   []*worker // by secret, from 1
+	behind    []*worker
+	obstacles wire.Obstacles // of each tick
 	// Counts since the start.
 	notices, deals int
 	dealing        time.Duration // real time spent in KindDeal entries
@@ -30,6 +31,7 @@ type worker struct {
 	renewAt               time.Duration
 	rate                  float64
 	silent, ended         bool
+	stuck                 bool // it releases nothing
 }
 
 func newFleet(tb testing.TB, spec *pb.PoolSpec) *fleet {
@@ -65,7 +67,7 @@ func (f *fleet) join(n int, over time.Duration) []*worker {
 func (f *fleet) run(d time.Duration) {
 	for end := f.now + d; f.now+tickEvery <= end; {
 		f.now += tickEvery
-		f.apply(wire.TickEntry(tickEvery))
+		f.apply(f.obstacles.AppendTo(wire.TickEntry(tickEvery)))
 		var renewals []*pb.Request
 		for _, w := range f.workers {
 			if !w.silent && !w.ended && w.renewAt <= f.now {
@@ -94,7 +96,7 @@ func (f *fleet) catchUp(w *worker) {
 		release := &pb.ReleaseRequest{Session: w.id, Counter: w.counter + 1}
 		changes := s.log.after(w.have)
 		for _, c := range changes[:min(len(changes), maxChangesPerPage)] {
-			if w.have++; c.kind == pb.Change_KIND_RECALLED {
+			if w.have++; c.kind == pb.Change_KIND_RECALLED && !w.stuck {
 				release.Leases = append(release.Leases, &pb.LeaseRef{ShardId: uint32(c.shard), Token: uint64(c.token)})
 			}
 		}

@@ -44,6 +44,7 @@ type Machine struct {
 	names    names
 	stamps   stampBook
 	refiling refiling
+	excuses  excuses
 	leases   int // shards in a writable phase
 
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
@@ -205,8 +206,10 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	case wire.KindRenewals, wire.KindCommands:
 		m.applyCommands(commands)
 	case wire.KindTick:
-		if d, err := wire.ParseTick(e.Body); err == nil {
+		obstacles, hasAny := wire.ParseObstacles(e.Body)
+		if d, err := wire.ParseTick(e.Body); err == nil && (!hasAny || m.has(excusedWorkers)) {
 			m.tickClock(d)
+			m.excuses.noteObstacles(obstacles, m.clock.now)
 			m.runSchedule(stepBudget)
 			m.timeNewBlocks()
 			m.noteFullInboxes()

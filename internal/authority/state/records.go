@@ -209,6 +209,9 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 	if format >= 5 {
 		b = varint.Append(b, uint64(s.calledUntil))
 	}
+	if format >= 8 {
+		b = varint.Append(b, uint64(s.excusedUntil))
+	}
 	b = varint.Append(b, s.log.forgotten, uint64(len(s.log.changes)))
 	for i := range s.log.changes {
 		b = appendChange(b, &s.log.changes[i])
@@ -272,6 +275,9 @@ func (ld *loader) readSession(at sessionID) *session {
 	if d.version >= 5 {
 		ld.setCalledUntil(s, d.duration())
 		d.require(!s.ended || !s.called(), "a session that has ended has a roll call")
+	}
+	if d.version >= 8 {
+		s.excusedUntil = time.Duration(d.upTo(uint64(ld.excuses.silenceUntil)))
 	}
 	s.log.forgotten = d.count()
 	for n := d.count(); n > 0 && d.ok(); n-- {

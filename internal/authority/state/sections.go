@@ -31,6 +31,7 @@ var sections = []struct {
 	{version.V8, (*Machine).appendForkEnds, (*loader).readForkEnds},
 	{version.V8, (*Machine).appendSoughtBlocks, (*loader).readSoughtBlocks},
 	{version.V8, (*Machine).appendSeeks, (*loader).readSeeks},
+	{version.V8, (*Machine).appendExcuses, (*loader).readExcuses},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -66,6 +66,8 @@ type session struct {
 	overdue bool
 	// calledUntil is when a roll call ends the session, or 0.
 	calledUntil time.Duration
+	// excusedUntil is when it ends although its deadline has passed, or 0. See excuses.go.
+	excusedUntil time.Duration
 	// ended is final. The session's shards are free from then, though they name it until they are swept.
 	ended bool
 	// barred is final too. To its worker the session has ended, but it keeps its shards until its deadline. See barIfAhead.
@@ -138,7 +140,7 @@ func (m *Machine) reindex() {
 }
 
 func (m *Machine) indexSession(s *session) {
-	s.wake = m.deadline(s)
+	s.wake = m.endsAt(s)
 	if !s.ended && !s.overdue {
 		s.wake = s.overdueAt()
 	}
@@ -293,7 +295,8 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		if byDatagram {
 			m.noteBypass(s, m.clock.now-s.renewed)
 		}
-		s.number, s.renewed = r.GetNumber(), m.clock.now
+		m.noteStraggler(s, r.GetNumber())
+		s.number, s.renewed, s.excusedUntil = r.GetNumber(), m.clock.now, 0
 		m.noteReturn(s)
 		m.setOverdue(s, false)
 		m.setCalledUntil(s, 0)

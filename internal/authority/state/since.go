@@ -45,6 +45,7 @@ const (
 	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark
 	markedTrims      applyRule = version.V6 // so does a trim of a stream that has grown since
 	notedForks       applyRule = version.V8 // a recovery notes where each stream ends
+	excusedWorkers   applyRule = version.V8 // the end of a session or of a recall waits while something holds healthy workers up
 
 	// Of keys, prefixes and administrative commands.
 	wholePrefixes    applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"

@@ -58,7 +58,7 @@ func (m *Machine) runSchedule(budget int) int {
 	for now := m.clock.now; budget > 0 && m.sessionIsDue(); budget -= sessionCost {
 		s := m.schedule.top().session
 		m.editSession(s)
-		if m.deadline(s) <= now {
+		if m.excuseSilence(s); m.endsAt(s) <= now {
 			m.totals.Expired++
 			m.endSession(s)
 		} else if s.called() && s.calledUntil <= now {
@@ -151,7 +151,9 @@ func (m *Machine) fire(t timer) {
 	case t.phase == held:
 		m.cure(t.shard)
 	case t.phase == recalled:
-		m.revoke(m.holdingOf(t.shard), t.shard)
+		if h := m.holdingOf(t.shard); !m.excuseRecall(h, t) {
+			m.revoke(h, t.shard)
+		}
 	default:
 		m.free(m.holdingOf(t.shard), t.shard)
 	}

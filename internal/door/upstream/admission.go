@@ -17,8 +17,8 @@ type admission struct {
 	core     pace.Admission
 	quickest time.Duration // in the present second
 
-	full, slower, overloaded atomic.Bool
-	renewals                 atomic.Int64
+	full, slower, overloaded, keepsWaiting atomic.Bool
+	renewals, gaveWay                      atomic.Int64
 }
 
 // OnSecond takes the door's cores, the bytes of appends that it took in the last second, and whether it paced them.
@@ -32,6 +32,7 @@ func (u *Upstream) OnSecond(cores float64, appendBytes uint64, pacing bool) {
 	a.full.Store(a.core.Full())
 	a.slower.Store(a.core.Slower())
 	a.overloaded.Store(a.core.Overloaded())
+	a.keepsWaiting.Store(time.Duration(a.gaveWay.Swap(0)) >= time.Second/2)
 	if a.quickest = 0; a.core.Closed() && !wasClosed {
 		u.cfg.Logger.Warn("renewals fill the cluster, so new workers wait: add cores or gateways, or lengthen the leases", "renewals_per_s", load.Renewals)
 	}
@@ -42,6 +43,12 @@ func (u *Upstream) Overloaded() bool { return u.admission.overloaded.Load() }
 
 // Full reports whether renewals have filled this door in the last second. The servers tell all doors.
 func (u *Upstream) Full() bool { return u.admission.full.Load() }
+
+// GaveWay takes a time for which the door has accepted no connection, to spare its CPU.
+func (u *Upstream) GaveWay(d time.Duration) { u.admission.gaveWay.Add(int64(d)) }
+
+// KeepsWaiting reports whether that took most of the last second, so that connections have a queue. A worker that needs one may be in it.
+func (u *Upstream) KeepsWaiting() bool { return u.admission.keepsWaiting.Load() }
 
 // AnyIsFull takes the leader's word that some door is.
 func (u *Upstream) AnyIsFull() {

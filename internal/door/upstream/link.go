@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -103,6 +104,7 @@ func (l *link) onBeat() {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
 	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load(), Overloaded: u.Overloaded(), Full: u.Full()}
+	probe.KeepsWaiting = u.KeepsWaiting() && u.cfg.Net.Versions().Current() >= version.V8
 	if l.bundlesSilent.Load() <= quietBeats {
 		probe.LastTrip = time.Duration(l.lastTrip.Load())
 	}

@@ -16,7 +16,7 @@ const (
 	KindRenewals Kind = 1 + iota // pb.Commands that open, renew or close sessions
 	KindAppends                  // a Bundle of set 0, with its events
 	KindCommands                 // any other pb.Commands
-	KindTick                     // nanoseconds u64 that the leader's clock has moved
+	KindTick                     // nanoseconds u64 that the leader's clock has moved, and any Obstacles
 	KindDeal                     // empty: do one bounded share of the pending grants
 	KindHeads                    // Heads
 )
@@ -90,9 +90,12 @@ func TickEntry(d time.Duration) []byte {
 	return le.AppendUint64(BeginEntry(nil, KindTick, 0), uint64(min(max(d, 0), TickCap)))
 }
 
-// ParseTick reads a tick's body.
+// tickTime is the size of a tick's time.
+const tickTime = 8
+
+// ParseTick reads the time in a tick's body.
 func ParseTick(body []byte) (time.Duration, error) {
-	if len(body) != 8 || le.Uint64(body) > uint64(TickCap) {
+	if len(body) < tickTime || le.Uint64(body) > uint64(TickCap) {
 		return 0, garbled("a tick is out of range")
 	}
 	return time.Duration(le.Uint64(body)), nil

@@ -67,9 +67,11 @@ type LinkProbe struct {
 	Overloaded bool
 	// Full, from version 7, says that renewals fill the door, and in an answer that they fill any door. It is the next bit.
 	Full bool
+	// KeepsWaiting, from version 8, says that the door has spent most of the last second not accepting the connections that wait. It is the third bit.
+	KeepsWaiting bool
 }
 
-const overloadedBit, fullBit = 1 << 63, 1 << 62
+const overloadedBit, fullBit, waitingBit = 1 << 63, 1 << 62, 1 << 61
 
 // AppendTo appends the body of the probe, or of its answer.
 func (p LinkProbe) AppendTo(b []byte) []byte {
@@ -78,6 +80,9 @@ func (p LinkProbe) AppendTo(b []byte) []byte {
 	}
 	if p.Full {
 		p.Load |= fullBit
+	}
+	if p.KeepsWaiting {
+		p.Load |= waitingBit
 	}
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(p.SentAt)), uint64(p.LastTrip)), p.Load)
 }
@@ -88,5 +93,6 @@ func ParseLinkProbe(body []byte) (LinkProbe, bool) {
 		return LinkProbe{}, false
 	}
 	load := le.Uint64(body[16:])
-	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), load % fullBit, load&overloadedBit != 0, load&fullBit != 0}, true
+	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), load % waitingBit,
+		load&overloadedBit != 0, load&fullBit != 0, load&waitingBit != 0}, true
 }

@@ -32,6 +32,7 @@ type fleet struct {
 	size    int      // once all that are planned have started
 	up      int      // shards that have been granted
 	rate    int
+	expired uint64 // sessions, at the server that has applied most
 	owed    float64
 	retried int // the shard whose backlog was last offered again
 	events  [longestBacklog][]byte

@@ -73,7 +73,10 @@ func (d *door) accept() {
 	}
 	d.spawn(func() {
 		if rest := realdoor.AcceptRest(d.time()-yieldedAt, d.machine.cores); rest > 0 {
-			d.wakeAfter(rest*time.Duration(d.config.Scale), d.acceptNext)
+			d.wakeAfter(rest*time.Duration(d.config.Scale), func() {
+				d.upstream.GaveWay(d.time() - yieldedAt)
+				d.acceptNext()
+			})
 		} else {
 			d.acceptNext()
 		}

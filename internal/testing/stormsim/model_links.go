@@ -18,9 +18,9 @@ const beat = wire.Beat
 
 // A link has both ends' state.
 type link struct {
-	overloaded, full bool // as the server has heard
-	door             *door
-	server           *server
+	overloaded, full, keepsWaiting bool // as the server has heard
+	door                           *door
+	server                         *server
 	// Renewals have the second of each pair.
 	up, down [2]*pipe
 
@@ -85,9 +85,9 @@ func (l *link) probe() {
 	if inTouch, _ := upstream.TouchAfter(l.silent); inTouch {
 		trip = l.lastTrip
 	}
-	overloaded, full := d.upstream.Overloaded(), d.upstream.Full()
+	overloaded, full, keepsWaiting := d.upstream.Overloaded(), d.upstream.Full(), d.upstream.KeepsWaiting()
 	l.up[0].send(0, func() {
-		l.overloaded, l.full = overloaded, full
+		l.overloaded, l.full, l.keepsWaiting = overloaded, full, keepsWaiting
 		if l.heard(); trip > 0 {
 			l.delay = trip
 		}

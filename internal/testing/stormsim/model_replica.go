@@ -109,6 +109,10 @@ func (s *server) applyEntry(applied consensus.Entry) {
 	s.state.NoteTerm(applied.Index, applied.Term)
 	s.must(s.state.Apply(applied.Index, applied.Data, out))
 	s.checkApplied(applied.Index, out)
+	if expired := s.state.Stats().Expired; expired > s.expired {
+		s.add(Expiries, int(expired-s.expired))
+		s.expired = expired
+	}
 	e, err := wire.ParseEntry(applied.Data)
 	s.charge(s.costOf(e, out))
 	if out.Quiet {
@@ -199,6 +203,7 @@ func (s *server) onBeat() {
 	}
 	overloaded := slices.ContainsFunc(s.links, func(l *link) bool { return l.overloaded && !l.doorEnded })
 	s.core.SetPlaces(map[uint64]health.Place{s.id: {Overloaded: overloaded}}, false)
+	s.lanes.Obstacles.KeptWaiting = slices.ContainsFunc(s.links, func(l *link) bool { return l.keepsWaiting && !l.doorEnded })
 	health.Compare(ofGateways)
 	health.Compare(ofFollowers)
 	for _, l := range s.links {

@@ -34,6 +34,7 @@ const (
 	Releases                   // of recalled leases
 	Suspensions                // of healthy workers' sessions
 	LostLeases                 // of healthy workers
+	Expiries                   // of any sessions, which a worker may learn of much later
 	Elections                  // and handovers
 	ServerCPU                  // in nanoseconds, with their own doors
 	GatewayCPU
@@ -41,7 +42,7 @@ const (
 )
 
 var counterNames = [ServerCPU]string{"offered", "confirmed", "shed", "packets", "appends", "renewals", "probes", "doubts", "path probes",
-	"openings", "dials", "handshakes", "moves", "dropped", "link losses", "started", "released", "suspended", "lost", "elections"}
+	"openings", "dials", "handshakes", "moves", "dropped", "link losses", "started", "released", "suspended", "lost", "expired", "elections"}
 
 // A Span is what happened in some seconds.
 type Span struct {
@@ -95,9 +96,9 @@ func (r *Report) LongestWait() time.Duration { return max(r.All().Waits.Max, r.L
 // Summary describes the run in one line.
 func (r *Report) Summary() string {
 	all := r.All()
-	text := fmt.Sprintf("confirmed %.0f of %.0f a second, p50 %s ms, p99 %s, longest %s, %.0f packets a second, %d dials, %d suspended, %d lost, %d elections",
+	text := fmt.Sprintf("confirmed %.0f of %.0f a second, p50 %s ms, p99 %s, longest %s, %.0f packets a second, %d dials, %d suspended, %d lost, %d expired, %d elections",
 		all.Rate(Confirmed), all.Rate(Offered), ms(all.Waits.Quantile(0.5)), ms(all.Waits.Quantile(0.99)), ms(r.LongestWait()), all.Rate(Packets),
-		all.Counts[Dials], all.Counts[Suspensions], all.Counts[LostLeases], all.Counts[Elections])
+		all.Counts[Dials], all.Counts[Suspensions], all.Counts[LostLeases], all.Counts[Expiries], all.Counts[Elections])
 	if r.UpAfter == 0 {
 		text += ", not all workers up"
 	} else if r.UpAfter > 0 {
@@ -116,7 +117,7 @@ func (r *Report) Summary() string {
 
 func ms(d time.Duration) string { return fmt.Sprintf("%.0f", d.Seconds()*1000) }
 
-// WriteTable writes a row for each so many seconds. Its counts are for one second, except for the last five, which are sums.
+// WriteTable writes a row for each so many seconds. Its counts are for one second, except for those from "started" on, which are sums.
 func (r *Report) WriteTable(to io.Writer, seconds int) error {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(w, "second\tp50 ms\tp99 ms\tmax ms\tservers\tgateways\t")
