@@ -89,9 +89,9 @@ func (f *feedPage) ofAnotherCluster() error {
 }
 
 // wayBack gives the steps for a position that had a mark, and has been cut since.
+// Its times are of another history, and retention would take them for how far the reader has come in this one.
 func (f *feedPage) wayBack(had *pb.LogMark) string {
-	f.at.At.Milli, f.at.From.Milli, f.at.To.Milli = min(f.at.At.Milli, f.nowMs), min(f.at.From.Milli, f.nowMs), min(f.at.To.Milli, f.nowMs)
-	f.at.Pace = pace{}
+	f.at.At.Milli, f.at.From.Milli, f.at.To.Milli, f.at.Pace = 0, 0, 0, pace{}
 	f.markPosition()
 	return fmt.Sprintf("undo any lost events, which a read of each stream with the mark %s names, and go on from the base64 position %s",
 		epoch.FormatMark(had), base64.StdEncoding.EncodeToString(f.at.encode()))
