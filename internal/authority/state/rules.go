@@ -111,8 +111,10 @@ func (m *Machine) putRule(r *pb.Request, rule *pb.RetentionRule, mayBeLate bool)
 			return err
 		}
 	}
-	if err := m.checkWaitsKept(cmp.Or(old, m.ruleAround(rule)), rule); err != nil && !r.GetPutRetention().GetForce() {
-		return err
+	for _, overridden := range m.overriddenBy(old, rule) {
+		if err := m.checkWaitsKept(overridden, rule); err != nil && !r.GetPutRetention().GetForce() {
+			return err
+		}
 	}
 	switch remove := isRemoval(rule); {
 	case remove && !found, proto.Equal(rule, old):
@@ -160,6 +162,14 @@ func (rb *ruleBook) deletesMore(old, rule *pb.RetentionRule) bool {
 		return keepsLess(rule, wider) || old != nil && keepsLess(rule, old)
 	}
 	return keepsLess(rule, old) || old.GetAmbiguous() && !scopeOf(rule).Whole
+}
+
+// overriddenBy returns the rules that a rule takes streams from: the one that it replaces, and the wider one unless that had none of them. Either may be nil.
+func (rb *ruleBook) overriddenBy(old, rule *pb.RetentionRule) []*pb.RetentionRule {
+	if old != nil && (isRemoval(rule) || scopeOf(old).Includes(scopeOf(rule))) {
+		return []*pb.RetentionRule{old}
+	}
+	return []*pb.RetentionRule{old, rb.ruleAround(rule)}
 }
 
 // ruleAround returns the rule that a rule's streams would have without it, or nil.

@@ -189,6 +189,8 @@ func TestANarrowerRuleEndsAWaitOnlyByForce(t *testing.T) {
 		{&pb.RetentionRule{Name: "scans/eu/5/a", MaxAgeMs: 2000}, pb.Code_CODE_REFUSED},
 		{&pb.RetentionRule{Name: "scans/eu/4"}, 0},
 		{&pb.RetentionRule{Name: "scans/us/", IsPrefix: true, MaxAgeMs: 2000}, 0},
+		{&pb.RetentionRule{Name: "scans/e", IsPrefix: true, MaxAgeMs: 2000}, 0},
+		{&pb.RetentionRule{Name: "scans/e*", IsPrefix: true, MaxAgeMs: 2000}, pb.Code_CODE_REFUSED},
 	} {
 		command := request(step.rule)
 		command.Stamp = r.must(&pb.StampRequest{}).GetStamp().GetStamp()
