@@ -70,7 +70,7 @@ func (b *Backup) AcceptLoss() {
 	var lost []uint32
 	for _, h := range b.Holes {
 		if lost = append(lost, uint32(h.Shard)); h.Gap {
-			b.State.Restore().NoteGap()
+			b.State.Restore().NoteGap(h.Shard, h.End)
 		} else {
 			b.State.Restore().Trim(h.Shard, h.End)
 		}

@@ -2976,7 +2976,9 @@ type TrimMany struct {
 	// From version 6, shard_ids names all that have lost events, with 0 for one that is not trimmed.
 	LeavesGaps bool `protobuf:"varint,4,opt,name=leaves_gaps,json=leavesGaps,proto3" json:"leaves_gaps,omitempty"`
 	// From version 6: the digest of a loss that a dry run is about to show to an operator.
-	ListedLoss    uint64 `protobuf:"fixed64,5,opt,name=listed_loss,json=listedLoss,proto3" json:"listed_loss,omitempty"`
+	ListedLoss uint64 `protobuf:"fixed64,5,opt,name=listed_loss,json=listedLoss,proto3" json:"listed_loss,omitempty"`
+	// From version 8, with leaves_gaps: the number from which each of those streams is whole.
+	WholeFrom     []uint64 `protobuf:"varint,6,rep,packed,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3044,6 +3046,13 @@ func (x *TrimMany) GetListedLoss() uint64 {
 		return x.ListedLoss
 	}
 	return 0
+}
+
+func (x *TrimMany) GetWholeFrom() []uint64 {
+	if x != nil {
+		return x.WholeFrom
+	}
+	return nil
 }
 
 // LabelSurvey, from version 4, describes the time labels of the next part of the log from before that version.
@@ -4796,7 +4805,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"valid_keys\x18\xf1\x01 \x03(\x04R\tvalidKeys\x12&\n" +
 	"\x0enewest_version\x18\xf2\x01 \x01(\rR\rnewestVersion\x128\n" +
 	"\avouched\x18\xf3\x01 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\x12\x17\n" +
-	"\x06leader\x18\xf4\x01 \x01(\x04R\x06leader\"\xbd\x01\n" +
+	"\x06leader\x18\xf4\x01 \x01(\x04R\x06leader\"\xdc\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +
@@ -4804,7 +4813,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vleaves_gaps\x18\x04 \x01(\bR\n" +
 	"leavesGaps\x12\x1f\n" +
 	"\vlisted_loss\x18\x05 \x01(\x06R\n" +
-	"listedLossB\x10\n" +
+	"listedLoss\x12\x1d\n" +
+	"\n" +
+	"whole_from\x18\x06 \x03(\x04R\twholeFromB\x10\n" +
 	"\x0e_rules_version\"\xde\x01\n" +
 	"\vLabelSurvey\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12F\n" +

@@ -113,6 +113,7 @@ func (c *Controller) AcceptLoss(s *RaftView, r LossRequest) (*pb.StorageSet, err
 	for _, id := range plan.ids() {
 		loss := plan.streams[id]
 		trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(loss.trim))
+		trims.WholeFrom = append(trims.WholeFrom, uint64(loss.whole))
 		if loss.whole > loss.trim {
 			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream has a gap", "shard", c.nameOf(id), "before", loss.whole)
 		}
@@ -122,7 +123,7 @@ func (c *Controller) AcceptLoss(s *RaftView, r LossRequest) (*pb.StorageSet, err
 	}
 	for i := 0; i < len(trims.ShardIds); i += trimBatch {
 		end := min(i+trimBatch, len(trims.ShardIds))
-		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end], LeavesGaps: true}
+		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end], WholeFrom: trims.WholeFrom[i:end], LeavesGaps: true}
 		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
 			return nil, err
 		}

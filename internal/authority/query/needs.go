@@ -120,11 +120,7 @@ func NeedsOf(ctx context.Context, view Viewer, wanted func(inbox string) bool) (
 		for some := range slices.Chunk(streams, namesAtOnce) {
 			step(func(m *state.Machine) {
 				for _, id := range some {
-					latest, _ := m.LatestSnapshot(id)
-					if first, next := m.Bounds(id); wire.Seq(latest.First) < first || wire.Seq(latest.Last) >= next {
-						latest.At.Handled = 0 // it is not whole
-					}
-					snapshots[string(m.AppendName(nil, id))] = latest.At.Handled
+					snapshots[string(m.AppendName(nil, id))] = m.SnapshotIncludes(id)
 				}
 			})
 		}

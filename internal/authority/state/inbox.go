@@ -33,7 +33,7 @@ type inboxState struct {
 
 func (p *pool) makeInbox() {
 	p.inbox = &inboxState{producers: newProducers(), shape: inbox.Shape(p.name, p.block), reach: p.name + "/", sum: inbox.SumOf(p.name),
-		snapshots: snapshotStreams{ids: map[wire.ShardID]struct{}{}}}
+		snapshots: snapshotStreams{ids: map[wire.ShardID]wire.Seq{}}}
 }
 
 func producersOf(spec *pb.PoolSpec) int {

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -19,8 +20,9 @@ import (
 const maxSnapshotStreams = 16 * maxBlock
 
 type snapshotStreams struct {
-	mu  sync.Mutex // the appends of several sets are applied at once
-	ids map[wire.ShardID]struct{}
+	mu sync.Mutex // the appends of several sets are applied at once
+	// ids has the end of each stream's last gap, or zero.
+	ids map[wire.ShardID]wire.Seq
 	// full changes only at a tick, so that no append's outcome depends on those of another set.
 	full bool
 }
@@ -35,8 +37,10 @@ func (s *snapshotStreams) admits(id wire.ShardID) bool {
 func (s *snapshotStreams) list(id wire.ShardID, listed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if delete(s.ids, id); listed {
-		s.ids[id] = struct{}{}
+	if !listed {
+		delete(s.ids, id)
+	} else if _, found := s.ids[id]; !found {
+		s.ids[id] = 0
 	}
 }
 
@@ -69,11 +73,13 @@ func (m *Machine) checkSnapshotCursor(key uint64, id wire.ShardID, cursor []byte
 // setCursor follows checkSnapshotCursor and editShard.
 func (m *Machine) setCursor(id wire.ShardID, sh *shard, cursor []byte) {
 	if old := m.cursors.get(sh); inbox.MayBeSnapshotCursor(old) || inbox.MayBeSnapshotCursor(cursor) {
-		if _, p := m.snapshotAt(old); p != nil {
-			p.inbox.snapshots.list(id, false)
+		_, from := m.snapshotAt(old)
+		_, to := m.snapshotAt(cursor)
+		if from != nil && from != to {
+			from.inbox.snapshots.list(id, false)
 		}
-		if _, p := m.snapshotAt(cursor); p != nil {
-			p.inbox.snapshots.list(id, true)
+		if to != nil {
+			to.inbox.snapshots.list(id, true)
 		}
 	}
 	m.cursors.set(sh, cursor)
@@ -93,6 +99,24 @@ func (m *Machine) LatestSnapshot(id wire.ShardID) (s inbox.Snapshot, ofInbox str
 		return s, p.name
 	}
 	return s, ""
+}
+
+// noteSnapshotsGap records that a stream has lost events below a number, if an inbox lists it.
+func (m *Machine) noteSnapshotsGap(id wire.ShardID, end wire.Seq) {
+	if _, p := m.snapshotAt(m.Cursor(id)); p != nil && m.has(listedSnapshots) {
+		if earlier, listed := p.inbox.snapshots.ids[id]; listed {
+			p.inbox.snapshots.ids[id] = max(earlier, end)
+		}
+	}
+}
+
+// SnapshotIncludes returns the last event of the inbox that a stream's latest snapshot includes, or zero if a trim or a loss has taken a part of it.
+func (m *Machine) SnapshotIncludes(id wire.ShardID) uint64 {
+	s, p := m.snapshotAt(m.Cursor(id))
+	if first, next := m.Bounds(id); p == nil || wire.Seq(s.First) < max(first, p.inbox.snapshots.ids[id]) || wire.Seq(s.Last) >= next {
+		return 0
+	}
+	return s.At.Handled
 }
 
 // findSnapshots makes the lists afresh for a state before version 8, whose snapshots lack them.
@@ -179,7 +203,7 @@ func (m *Machine) appendSnapshotStreams(b []byte) []byte {
 		s := &m.poolsBy[name].inbox.snapshots
 		b = varint.Append(b, uint64(one(s.full)), uint64(len(s.ids)))
 		for _, id := range slices.Sorted(maps.Keys(s.ids)) {
-			b = varint.Append(b, uint64(id))
+			b = varint.Append(b, uint64(id), uint64(s.ids[id]))
 		}
 	}
 	return b
@@ -190,7 +214,8 @@ func (ld *loader) readSnapshotStreams() {
 		s := &ld.poolsBy[name].inbox.snapshots
 		s.full = ld.from.bool()
 		for n := ld.from.upTo(MaxShards); n > 0 && ld.from.ok(); n-- {
-			s.list(wire.ShardID(ld.from.below(ld.shardCount)), true)
+			id := wire.ShardID(ld.from.below(ld.shardCount))
+			s.ids[id] = wire.Seq(ld.from.upTo(math.MaxInt64))
 		}
 	}
 }

@@ -87,3 +87,32 @@ func TestVersion8DropsTheCursorsThatAnotherTenantMayHaveStored(t *testing.T) {
 		t.Error("a cursor that is stored again does not count")
 	}
 }
+
+func TestASnapshotThatALossHasTakenAPartOfIncludesNothing(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V8)
+	r.must(&pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}})
+	r.must(&pb.PoolSpec{Name: "state", Shards: 1})
+	id, _ := r.m.Lookup("state/0")
+	r.m.editShard(id).last = 9
+	want := func(when string, includes uint64) {
+		t.Helper()
+		if r.m = reload(t, snapshotOf(r.m)); r.m.SnapshotIncludes(id) != includes {
+			t.Errorf("%s it includes %d events, want %d", when, r.m.SnapshotIncludes(id), includes)
+		}
+	}
+	lose := func(wholeFrom uint64) {
+		r.must(&pb.TrimMany{ShardIds: []uint32{uint32(id)}, Before: []uint64{0}, WholeFrom: []uint64{wholeFrom}, LeavesGaps: true})
+	}
+	r.must(seekTo("state/0", "4 6 70"+inbox.SuffixOf("in")))
+	lose(4)
+	want("after the loss of an earlier one", 70)
+	lose(5)
+	want("after the loss of its first part", 0)
+	r.must(seekTo("state/0", "4 6 70"+inbox.SuffixOf("in")))
+	want("with the same cursor again", 0)
+	r.must(seekTo("state/0", "7 9 80"+inbox.SuffixOf("in")))
+	want("as a later one", 80)
+	r.m.Restore().NoteGap(id, 9)
+	want("after a restore with a gap", 0)
+}
