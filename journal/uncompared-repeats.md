@@ -23,6 +23,8 @@ the exception for fresh ids out of Go, and the door's trust in apply's verdict "
 A caller over HTTP may know no running checksum, and must still be able to send its last call again. So from version 7 the inbox keeps the number at which the last publish began, and the running checksum before it. A sender at
 that number takes that checksum for its own, and needs no further rule. Of a call that was partly a repeat only the new part is published, so from version 8 [its head says where the call began](bugs/retry-without-a-mark-is-refused-if-it-began-with-repeats.md).
 
+The inbox keeps [both numbers](bugs/call-without-a-mark-is-refused-at-the-last-ones-first-new-event.md). With the next number they are its checkpoints, and a sender without a mark may begin at any of them, or one event sooner.
+
 A call of a replay that has lost its mark passes for such a retry. So the door [compares a replay](bugs/replay-with-the-look-ups-mark-confirms-events-that-differ.md) at each number from which a sender without one can start.
 
 ## How the door says "not yet"

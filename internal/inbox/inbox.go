@@ -75,7 +75,7 @@ type Head struct {
 	Epoch         uint32
 	Before, Added uint64
 	Opening       Opening
-	// From version 8, the call of a sender with no running checksum says what it had before the publish, since its retry will begin there.
+	// From version 8, a call that could have come without a mark says what it had before the publish, since its retry will begin there.
 	Repeats Repeats
 }
 

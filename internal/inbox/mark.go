@@ -36,23 +36,46 @@ func (m Mark) MovedTo(number uint64) Mark {
 	return Mark{Epoch: m.Epoch, Number: number}
 }
 
+// A Checkpoint is a number for which an inbox knows the running checksum of the earlier events. So a sender that knows none may begin there.
+// It may also begin one event sooner, unless EventBefore, which is that event's checksum, is 0.
+type Checkpoint struct {
+	Number, Sum uint64
+	EventBefore uint32
+}
+
+// earlierCheckpoints returns those below the inbox's next number: where the last call that stored events began, and where its new ones did.
+func earlierCheckpoints(in *pb.Inbox) [2]Checkpoint {
+	return [...]Checkpoint{{in.GetLastCall(), in.GetSumBeforeCall(), in.GetEventBeforeCall()}, {in.GetLastPublish(), in.GetSumBeforeLast(), in.GetEventBeforeLast()}}
+}
+
 // In returns the mark with its running checksum, if it has none and the inbox knows it. If the inbox has none at all, any serves
 // from its next number on, since it takes the sender's.
 func (m Mark) In(in *pb.Inbox) Mark {
-	switch {
-	case m.Sum != 0:
-	case m.Number == in.GetNext():
+	if m.Sum == 0 && m.Number == in.GetNext() {
 		m.Sum = cmp.Or(in.GetRunningSum(), EmptySum)
-	case m.Number == in.GetLastPublish():
-		m.Sum = in.GetSumBeforeLast()
+	}
+	for _, c := range earlierCheckpoints(in) {
+		if m.Sum == 0 && m.Number == c.Number {
+			m.Sum = c.Sum
+		}
 	}
 	return m
 }
 
-// isJustBeforeLast reports whether a sender with no running checksum begins at the event before the inbox's last publish, and the inbox can
-// compare that. So it does if it sends a call again which began with the latest event.
-func (m Mark) isJustBeforeLast(in *pb.Inbox) bool {
-	return m.Sum == 0 && m.Number+1 == in.GetLastPublish() && in.GetEventBeforeLast() != 0 && in.GetSumBeforeLast() != 0
+// justBefore returns the checksum of the event at which a sender with no running checksum begins, if a checkpoint follows it, or else 0.
+func (m Mark) justBefore(in *pb.Inbox) uint32 {
+	for _, c := range earlierCheckpoints(in) {
+		if m.Sum == 0 && m.Number+1 == c.Number && c.Sum != 0 {
+			return c.EventBefore
+		}
+	}
+	return 0
+}
+
+// IsStart reports whether a sender with no running checksum could begin with repeats at a number, by a checkpoint.
+func IsStart(in *pb.Inbox, number uint64) bool {
+	at := Mark{Number: number}
+	return number+1 == in.GetNext() || at.In(in).Sum != 0 || at.justBefore(in) != 0
 }
 
 // added does not depend on where a sender cuts its publishes.
@@ -140,8 +163,8 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 	if number := Opening(in.GetOpening()).Mismatch(at.Number, openingOf(at.Number, stored)); number != 0 {
 		return at, another(number)
 	}
-	if at.isJustBeforeLast(in) && len(stored) > 0 {
-		if sum(stored[0]) != in.GetEventBeforeLast() {
+	if event := at.justBefore(in); event != 0 && len(stored) > 0 {
+		if sum(stored[0]) != event {
 			return at, another(at.Number)
 		}
 		at, stored = at.MovedTo(at.Number+1), stored[1:]
@@ -162,8 +185,8 @@ func Compared(in *pb.Inbox, from, to Mark) (bool, error) {
 		return true, nil
 	case from.In(in).Sum != 0, in.GetRunningSum() == 0: // version 7 doubts a producer that has none, unless a retry is all that it can send
 		return to.Number == next, nil
-	case from.isJustBeforeLast(in):
-		return to.Number == next || to.Number <= in.GetLastPublish(), nil
+	case from.justBefore(in) != 0:
+		return to.Number == next || to.Number <= from.Number+1, nil
 	case max(from.Number, early) >= min(to.Number, next-1):
 		return true, nil
 	}
@@ -175,20 +198,19 @@ func Compared(in *pb.Inbox, from, to Mark) (bool, error) {
 // may start. A door needs that, since it keeps nothing between calls: the next call may come without its mark, and pass for such a start.
 // It takes the messages that Skip has passed to reach the mark.
 func CheckStarts(in *pb.Inbox, to Mark, passed []wire.Message) error {
-	last, next := in.GetLastPublish(), in.GetNext()
-	for _, start := range [...]struct {
-		number uint64
-		sum    uint64 // the inbox's running checksum there, or after one more event
-		event  uint32 // that event's checksum
-		ahead  bool
-	}{{last - 1, in.GetSumBeforeLast(), in.GetEventBeforeLast(), true}, {last, in.GetSumBeforeLast(), 0, false}, {next - 1, in.GetRunningSum(), in.GetLastSum(), true}} {
-		since := to.Number - start.number
-		if to.Sum == 0 || start.sum == 0 || start.number > to.Number || since >= uint64(len(passed)) {
-			continue
+	// own returns the sender's running checksum at a number that it has just reached, or else 0.
+	own := func(number uint64) uint64 {
+		if since := to.Number - number; to.Sum != 0 && number <= to.Number && since < uint64(len(passed)) {
+			return to.Sum - added(number, passed[uint64(len(passed))-since:])
 		}
-		own := to.Sum - added(start.number, passed[uint64(len(passed))-since:])
-		if !start.ahead && own != start.sum || start.event != 0 && eventAdding(start.number, start.sum-own) != start.event {
-			return otherEvents(start.number-1, next)
+		return 0
+	}
+	earlier, next := earlierCheckpoints(in), in.GetNext()
+	for _, c := range [...]Checkpoint{earlier[0], earlier[1], {next, in.GetRunningSum(), in.GetLastSum()}} {
+		if before := own(c.Number - 1); before != 0 && c.Sum != 0 && c.EventBefore != 0 && eventAdding(c.Number-1, c.Sum-before) != c.EventBefore {
+			return otherEvents(c.Number-2, next)
+		} else if Differ(own(c.Number), c.Sum) {
+			return otherEvents(c.Number-1, next)
 		}
 	}
 	return nil

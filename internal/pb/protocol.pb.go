@@ -2244,6 +2244,10 @@ type Inbox struct {
 	SumBeforeLast uint64 `protobuf:"fixed64,14,opt,name=sum_before_last,json=sumBeforeLast,proto3" json:"sum_before_last,omitempty"`
 	// What last_sum was before that publish, or 0 if that is not known.
 	EventBeforeLast uint32 `protobuf:"fixed32,15,opt,name=event_before_last,json=eventBeforeLast,proto3" json:"event_before_last,omitempty"`
+	// From version 8: the same three for the call that made that publish, if it began with several repeats. Otherwise they are 0.
+	LastCall        uint64 `protobuf:"varint,16,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	SumBeforeCall   uint64 `protobuf:"fixed64,17,opt,name=sum_before_call,json=sumBeforeCall,proto3" json:"sum_before_call,omitempty"`
+	EventBeforeCall uint32 `protobuf:"fixed32,18,opt,name=event_before_call,json=eventBeforeCall,proto3" json:"event_before_call,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2379,6 +2383,27 @@ func (x *Inbox) GetSumBeforeLast() uint64 {
 func (x *Inbox) GetEventBeforeLast() uint32 {
 	if x != nil {
 		return x.EventBeforeLast
+	}
+	return 0
+}
+
+func (x *Inbox) GetLastCall() uint64 {
+	if x != nil {
+		return x.LastCall
+	}
+	return 0
+}
+
+func (x *Inbox) GetSumBeforeCall() uint64 {
+	if x != nil {
+		return x.SumBeforeCall
+	}
+	return 0
+}
+
+func (x *Inbox) GetEventBeforeCall() uint32 {
+	if x != nil {
+		return x.EventBeforeCall
 	}
 	return 0
 }
@@ -4740,7 +4765,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xb9\x03\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xaa\x04\n" +
 	"\x05Inbox\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1e\n" +
@@ -4761,7 +4786,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\adoubted\x18\f \x01(\x04R\adoubted\x12!\n" +
 	"\flast_publish\x18\r \x01(\x04R\vlastPublish\x12&\n" +
 	"\x0fsum_before_last\x18\x0e \x01(\x06R\rsumBeforeLast\x12*\n" +
-	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\"\xff\x01\n" +
+	"\x11event_before_last\x18\x0f \x01(\aR\x0feventBeforeLast\x12\x1b\n" +
+	"\tlast_call\x18\x10 \x01(\x04R\blastCall\x12&\n" +
+	"\x0fsum_before_call\x18\x11 \x01(\x06R\rsumBeforeCall\x12*\n" +
+	"\x11event_before_call\x18\x12 \x01(\aR\x0feventBeforeCall\"\xff\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +

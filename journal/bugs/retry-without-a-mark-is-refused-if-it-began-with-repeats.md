@@ -21,12 +21,10 @@ To remember the last two starts would have needed no new format, but fails for a
 
 ## Cost
 
-Such a head has 13 more bytes. A caller that gets no answer must send the same call again, as the manual says, and not only its new part.
+Such a head has 13 more bytes.
 A call that was stored before `upgrade finish` left nothing to compare its retry with.
 
-The inbox still remembers only one start, so the fix has moved the fault. An independent test read that, and a trial confirmed it: after 21 to 25 and 21 to 30, release 0.7.0 takes a call
-from 25 or 26, and version 8 answers with a conflict. That is a known issue. The fix stays, since the manual promises the retry of the same call, and tells any other call to go on from `next`.
-To take both, the state, its snapshot and the look-up's answer would need a second start, and `CheckStarts` would have to compare replays there too. That was not tried.
+The inbox still remembered only one start, so the fix [moved the fault](call-without-a-mark-is-refused-at-the-last-ones-first-new-event.md).
 
 ## Test
 

@@ -163,14 +163,9 @@ func (ap *appender) publish(p *pool, a *wire.Append, place int) wire.Status {
 			p.inbox.beginSum(&h)
 		}
 		before, _ := p.inbox.find(h.Producer) // judgePublish has found it
-		began, eventBefore := s.Number-uint64(h.Repeats.Count), before.lastSum
-		if began == before.last.number && began != s.Number {
-			eventBefore = before.last.eventBefore
-		} else if began != s.Number {
-			eventBefore = 0
-		}
+		last, call := before.checkpointsAfter(h.Repeats)
 		if known := p.inbox.advance(&h, s.Number+uint64(a.Events())); ap.m.has(lastPublishes) {
-			known.last = lastPublish{began, known.sum - h.Added - h.Repeats.Added, eventBefore}
+			known.last, known.call = last, call
 		}
 		ap.numberParts(p, &s, inbox.Token, place)
 	}
@@ -213,8 +208,9 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 			found.RunningSum, found.Opening = known.sum, []byte(p.inbox.openings[id])
 		}
 		if m.has(lastPublishes) {
-			found.LastPublish, found.SumBeforeLast = cmp.Or(known.last.number, known.next), known.last.sumBefore
-			found.EventBeforeLast = known.last.eventBefore
+			found.LastPublish, found.SumBeforeLast = cmp.Or(known.last.Number, known.next), known.last.Sum
+			found.EventBeforeLast = known.last.EventBefore
+			found.LastCall, found.SumBeforeCall, found.EventBeforeCall = known.call.Number, known.call.Sum, known.call.EventBefore
 		}
 		if found.Doubted = known.doubted; known.doubted != 0 {
 			found.FirstSum++ // a Go client of 0.5.0 confirms repeats by itself, and this stops one that begins at 1

@@ -32,15 +32,25 @@ type producer struct {
 	next              uint64
 	sum               uint64 // the running checksum, or 0 if any publish has come without one
 	doubted           uint64 // what next was when the inbox last lost events, or 0
-	last              lastPublish
 	firstSum, lastSum uint32
 	older, newer      uint32 // places in the ring, by the last publish
+	// These let the inbox compare a sender that knows no running checksum. From version 7, last is where the last publish began.
+	// From version 8, call is where that publish's call began, if it had several repeats. Otherwise they are zero.
+	last, call inbox.Checkpoint
 }
 
-// lastPublish lets the inbox compare a retry from a sender that knows no running checksum. It is zero before version 7.
-type lastPublish struct {
-	number, sumBefore uint64
-	eventBefore       uint32
+// checkpointsAfter returns the producer's checkpoints once its next publish is stored, which comes after these repeats.
+func (p *producer) checkpointsAfter(repeats inbox.Repeats) (last, call inbox.Checkpoint) {
+	if last = (inbox.Checkpoint{Number: p.next, Sum: p.sum, EventBefore: p.lastSum}); repeats.Count <= 1 {
+		return last, call // the first has the event before it
+	}
+	call = inbox.Checkpoint{Number: p.next - uint64(repeats.Count), Sum: p.sum - repeats.Added}
+	for _, known := range [...]inbox.Checkpoint{p.call, p.last} {
+		if known.Number == call.Number {
+			call.EventBefore = known.EventBefore
+		}
+	}
+	return last, call
 }
 
 func newProducers() producers {
@@ -189,16 +199,36 @@ func (ld *loader) readRunningSums() {
 	}
 }
 
+func appendCheckpoint(b []byte, c inbox.Checkpoint) []byte {
+	return varint.Append(b, c.Number, c.Sum, uint64(c.EventBefore))
+}
+
+func (p *producer) readCheckpoint(d *decoder) inbox.Checkpoint {
+	return inbox.Checkpoint{Number: d.upTo(p.next), Sum: d.any(), EventBefore: d.uint32()}
+}
+
 func (ps *poolTable) appendLastPublishes(b []byte) []byte {
 	for _, p := range ps.allProducers {
-		b = varint.Append(b, p.last.number, p.last.sumBefore, uint64(p.last.eventBefore))
+		b = appendCheckpoint(b, p.last)
 	}
 	return b
 }
 
 func (ld *loader) readLastPublishes() {
-	d := ld.from
 	for _, p := range ld.allProducers {
-		p.last = lastPublish{d.upTo(p.next), d.any(), d.uint32()}
+		p.last = p.readCheckpoint(ld.from)
+	}
+}
+
+func (ps *poolTable) appendLastCalls(b []byte) []byte {
+	for _, p := range ps.allProducers {
+		b = appendCheckpoint(b, p.call)
+	}
+	return b
+}
+
+func (ld *loader) readLastCalls() {
+	for _, p := range ld.allProducers {
+		p.call = p.readCheckpoint(ld.from)
 	}
 }

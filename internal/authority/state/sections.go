@@ -27,6 +27,7 @@ var sections = []struct {
 	{version.V7, (*Machine).appendRefiling, (*loader).readRefiling},
 	{version.V7, (*Machine).appendSoughtInboxes, (*loader).readSoughtInboxes},
 	{version.V7, (*Machine).appendWaitingSince, (*loader).readWaitingSince},
+	{version.V8, (*Machine).appendLastCalls, (*loader).readLastCalls},
 	{version.V8, (*Machine).appendSnapshotStreams, (*loader).readSnapshotStreams},
 	{version.V8, (*Machine).appendForkEnds, (*loader).readForkEnds},
 	{version.V8, (*Machine).appendSoughtBlocks, (*loader).readSoughtBlocks},

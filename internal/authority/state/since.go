@@ -70,7 +70,7 @@ const (
 	judgedSeeks     applyRule = version.V8 // a seek is refused if it passes the end of a partition, or repeats advice that is out of date
 	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
 	lastPublishes   applyRule = version.V7 // an inbox remembers where each producer's last publish began
-	notedRepeats    applyRule = version.V8 // or where its call began, if that had repeats and no running checksum
+	notedRepeats    applyRule = version.V8 // and where its call began, if that had repeats
 	soughtInboxes   applyRule = version.V7 // a pool remembers which inbox it reads when a seek replaces the cursors that said so
 	doubtedRepeats  applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
 	summedPublishes applyRule = version.V7 // every publish names its epoch, so every producer that goes on has a running checksum

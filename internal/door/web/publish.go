@@ -182,7 +182,7 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 		}
 		at.Epoch = found.GetEpoch()
 		coder := inbox.NewCoder(found, id)
-		if knowsNoSum && found.GetRunningSum() != 0 && s.door.Version() >= version.V8 {
+		if (knowsNoSum || inbox.IsStart(found, from.Number)) && found.GetRunningSum() != 0 && s.door.Version() >= version.V8 {
 			coder.After(from.Number, messages[:at.repeated])
 		}
 		coded, after := coder.Code(nil, 0, at.Mark, messages[at.repeated:])

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
@@ -159,17 +158,18 @@ func TestACallWithoutAMarkCanBeSentAgainThoughItBeganWithRepeats(t *testing.T) {
 	check(t, contains(succeeds(t, c.command("read", "in/0", "--from", "33")), "m\nn\no\na\n"))
 }
 
-func TestKnownBugACallWithoutAMarkIsRefusedIfItRepeatsOnlyTheNewPartOfTheLast(t *testing.T) {
+func TestACallWithoutAMarkMayRepeatOnlyTheNewPartOfTheLast(t *testing.T) {
 	c := start(t, local.Config{Servers: 1})
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
-	publish := func(number, count int, want ...string) string {
+	publish := func(number, count int, want ...string) {
 		events, _ := json.Marshal(bytes.Split(bytes.Repeat([]byte("x"), count), nil))
-		return c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": "log", "number": %d, "events": %s}`, number, events), want...)
+		c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": "log", "number": %d, "events": %s}`, number, events), want...)
 	}
 	publish(1, 20, `"next":"21"`)
 	publish(21, 5, `"next":"26"`)
 	publish(21, 10, `"next":"31"`, `"repeated":5`)
-	knownbug.Expect(t, strings.Contains(publish(26, 10), "go on from 31"), "a call that begins where the last one's new events did gets a conflict")
+	publish(21, 10, `"next":"31"`, `"repeated":10`)
+	publish(26, 10, `"next":"36"`, `"repeated":5`)
 }
 
 func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {
