@@ -93,7 +93,8 @@ connections that are within the share B, so that one client's flood does not shu
 
 | What | Limit | Past it |
 | --- | --- | --- |
-| Unanswered queries, from all doors together | as at a door, by the same rule | unavailable, and the door asks another server |
+| Unanswered queries, from all doors together | as at a door, by the same rule, or as many as half of the server's memory holds at 12 KiB each | unavailable, and the door asks another server |
+| A caller's goroutines that wait to make a large answer | 64 for its sessions' changes, and 64 for lists | the query waits without one |
 | Entries waiting at the leader | 1 GiB | doors push back long before |
 | Appends in the log that are not yet applied | what it commits in about 100 ms, from 128 KiB to 16 MiB | they wait at the leader |
 | Ticks in the log that are not yet applied | one, or an eighth of the shortest lease up to 2 s | service time falls behind |

@@ -26,7 +26,6 @@ A query takes one more lock when it begins and ends. A server no longer holds ov
 
 `TestAServerBoundsTheQueriesOfAllItsDoorsTogether`. With 6,000 calls a second at each of six doors, the largest server had 2.8 GiB before and 2.7 GiB after, since the doors happened to spread the flood.
 
-## What is left
+## What was left
 
-A server that is full of queries still needs up to 3 GiB for them, so one with a cap of 2 GiB can still be killed. That would end only if a query that waits had no goroutine.
-In those two runs all six nodes shared four busy cores, and another key's append waited for 25 and 12 s.
+A server that was full of queries still needed up to 3 GiB for them, and another key's append waited for 25 and 12 s in those two runs. [A second fix](flood-of-queries-kills-a-small-server.md) ended both.

@@ -14,8 +14,8 @@ import (
 // wait for apply to let go of the state, and only a few workers could fetch their grants between two steps.
 const fewChanges = 64
 
-// Changes waits for a session's next change. The server must have seen the session open. It returns a small answer, and sends a large one itself.
-func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
+// FewChanges waits for a session's next change. The server must have seen the session open. It returns no answer if that would be large.
+func (a Call) FewChanges(req *pb.Request) (*pb.Response, error) {
 	known := req.GetChanges()
 	few := func(m *state.Machine) *pb.Response { // or nil if there are more
 		latest := m.Changes(req.GetKeyId(), known, 0).GetUpdate().GetVersion()
@@ -24,16 +24,12 @@ func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
 		}
 		return m.Changes(req.GetKeyId(), known, fewChanges)
 	}
-	resp, err := a.watch(known.GetWaitMs(), few, func(_ *state.Machine, resp *pb.Response) []Topic {
+	return a.watch(known.GetWaitMs(), few, func(_ *state.Machine, resp *pb.Response) []Topic {
 		if resp == nil || resp.GetUpdate().GetVersion() > known.GetHave() {
 			return nil
 		}
 		return []Topic{{Changed: wire.Secret(known.GetSession().GetSecret())}}
 	})
-	if err != nil || resp != nil {
-		return resp, err
-	}
-	return nil, a.SendLarge(id, func(context.Context) (*pb.Response, error) { return a.LookUp(req) })
 }
 
 // Describe tells of a shard, once it differs from what the caller knows or the wait is over.

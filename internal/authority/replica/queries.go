@@ -31,6 +31,8 @@ type asked struct {
 	binding  uint64
 	push     *query.Push
 	withdraw context.CancelFunc
+	// large, once respond has set it, makes an answer that may be large.
+	large func(context.Context) (*pb.Response, error)
 }
 
 // serveQueries answers a door's queries, each in its own goroutine.
@@ -82,12 +84,11 @@ func (r *Replica) serveQueries(conn net.Conn, from uint64) {
 		a.push = query.NewPush(req.GetPushBytes())
 		a.ctx, a.withdraw = context.WithCancel(ctx)
 		running.Store(id, a)
-		go func() {
-			defer r.queries.giveBack(who, places)
-			defer a.withdraw()
-			defer running.CompareAndDelete(id, a)
-			a.reply(out, id, req)
-		}()
+		go a.reply(out, id, req, func() {
+			running.CompareAndDelete(id, a)
+			a.withdraw()
+			r.queries.giveBack(who, places)
+		})
 	}
 }
 
@@ -102,7 +103,8 @@ func (r *Replica) lifeShower(door *wire.Outbox) func() {
 	}
 }
 
-func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
+// reply calls done once the query is over, which may be after it has returned.
+func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request, done func()) {
 	var resp *pb.Response
 	err := a.settleKey(req)
 	if err == nil && (req.GetRead() != nil || req.GetFeed() != nil) {
@@ -120,9 +122,19 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	case req.GetFeed() != nil:
 		err = call.Feed(id, req.GetFeed())
 	default:
-		resp, err = a.respond(call, id, req)
+		resp, err = a.respond(call, req)
 		a.logIfCommand(req, err)
 	}
+	if a.large == nil {
+		a.end(door, id, resp, err, done)
+		return
+	}
+	a.lines.do(lineName{caller{door, req.GetCaller()}, req.GetChanges() != nil}, func() { a.end(door, id, nil, call.SendLarge(id, a.large), done) })
+}
+
+// end sends a query's last reply, if it has one.
+func (a asked) end(door *wire.Outbox, id uint64, resp *pb.Response, err error, done func()) {
+	defer done()
 	if a.ctx.Err() != nil {
 		return // nobody wants this answer, and a refusal could be taken for that of a later copy
 	}
@@ -140,15 +152,18 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	}
 }
 
-// respond returns no response if it has sent one itself.
-func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Response, error) {
+// respond returns no response if it has set a.large.
+func (a *asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	switch body := req.GetBody().(type) {
 	case *pb.Request_Changes:
 		// Changes are numbered and never altered, so any server that has seen the session open may tell them.
 		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
 			return nil, err
 		}
-		return call.Changes(id, req)
+		if resp, err := call.FewChanges(req); resp != nil || err != nil {
+			return resp, err
+		}
+		return a.answerLarge(func(context.Context) (*pb.Response, error) { return a.readers.LookUp(req) })
 	case *pb.Request_Screen:
 		return a.screen(body.Screen, req.GetScreenFor())
 	case *pb.Request_Authenticate:
@@ -174,7 +189,7 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		if err := a.confirmKey(pb.Code_CODE_UNAVAILABLE, false); err != nil {
 			return nil, err
 		}
-		return nil, call.SendLarge(id, a.activity)
+		return a.answerLarge(a.activity)
 	case *pb.Request_CheckAdmin:
 		return a.checkKey(req.GetCheckAdmin().GetToRead())
 	case *pb.Request_Halt:
@@ -217,10 +232,15 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		return &pb.Response{}, a.resizeGroup(req)
 	case *pb.Request_ListPools:
 		if body.ListPools.GetWorkers() {
-			return nil, call.SendLarge(id, func(ctx context.Context) (*pb.Response, error) { return a.describePool(ctx, req) })
+			return a.answerLarge(func(ctx context.Context) (*pb.Response, error) { return a.describePool(ctx, req) })
 		}
 	}
-	return nil, call.SendLarge(id, func(ctx context.Context) (*pb.Response, error) { return call.List(ctx, req) })
+	return a.answerLarge(func(ctx context.Context) (*pb.Response, error) { return a.readers.List(ctx, req) })
+}
+
+func (a *asked) answerLarge(answer func(context.Context) (*pb.Response, error)) (*pb.Response, error) {
+	a.large = answer
+	return nil, nil
 }
 
 func (a asked) authorize(role pb.Role, name string) error {

@@ -9,9 +9,16 @@ import (
 
 // queryPlaces bounds a server's unanswered queries, however many doors choose it.
 type queryPlaces struct {
+	most     int
 	mu       sync.Mutex
 	all      int
 	byCaller map[caller]int
+}
+
+// placesIn returns the most places of a server with so many bytes of memory. Its queries then take no more than about half of it.
+func placesIn(memory uint64) int {
+	const bytesOfAPlace, fewest = 12 << 10, 4096 // that is mostly a goroutine's stack
+	return int(min(max(memory/2/bytesOfAPlace, fewest), wire.MaxQueries))
 }
 
 // caller is a client's connection to a door, or with the number 0 the door itself.
@@ -24,7 +31,7 @@ type caller struct {
 func (p *queryPlaces) take(c caller, req *pb.Request, places int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.all >= wire.MaxQueries || c.number != 0 && !wire.HasPlace(req, p.all, p.byCaller[c]) {
+	if p.all >= p.most || c.number != 0 && !wire.HasPlace(req, p.most, p.all, p.byCaller[c]) {
 		return false
 	}
 	if p.byCaller == nil {

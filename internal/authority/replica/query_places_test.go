@@ -35,7 +35,7 @@ func TestAServerBoundsTheQueriesOfAllItsDoorsTogether(t *testing.T) {
 	}
 
 	// Another door's client has all that is given freely. Here one client waits for more changes than its share.
-	r.queries.take(caller{number: 1}, nil, wire.CalmPlaces)
+	r.queries.take(caller{number: 1}, nil, r.queries.most/2)
 	const share = 256
 	for id := range uint64(share + 1) {
 		ask(id+1, 1, &pb.ChangesRequest{Session: session, Have: 1, WaitMs: 60_000})
@@ -48,5 +48,17 @@ func TestAServerBoundsTheQueriesOfAllItsDoorsTogether(t *testing.T) {
 		t.Fatalf("for another client, the reply to call %d has the error %v", id, failure)
 	}
 	_ = far.Close()
-	r.until("the door's places are free", func() bool { return taken() == wire.CalmPlaces })
+	r.until("the door's places are free", func() bool { return taken() == r.queries.most/2 })
+}
+
+func TestAServerWithLittleMemoryTakesFewerQueries(t *testing.T) {
+	for memory, want := range map[uint64]int{1 << 30: 32_767, 2 << 30: 65_535, 6 << 30: 196_608, 64 << 30: 196_608} {
+		p, taken := queryPlaces{most: placesIn(memory)}, 0
+		for p.take(caller{number: uint64(taken + 1)}, nil, 1) {
+			taken++
+		}
+		if taken != want {
+			t.Errorf("with %d GiB, a server takes %d reads, want %d", memory>>30, taken, want)
+		}
+	}
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/sys/ram"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -64,7 +65,9 @@ type Limits struct {
 	Inquiry time.Duration
 	// Cores is how many cores the replica sizes its background work for.
 	Cores int
-	Log   consensus.Limits
+	// Memory is how many bytes the process may use, which bounds its unanswered queries.
+	Memory uint64
+	Log    consensus.Limits
 }
 
 // Replica is a running copy of the service.
@@ -92,6 +95,7 @@ type Replica struct {
 
 	readers    *query.Readers
 	queries    queryPlaces
+	lines      answerLines
 	controller *controller.Controller
 	// retentionNotes are the leader's, for the status.
 	retentionNotes atomic.Pointer[[]query.Note]
@@ -128,6 +132,7 @@ type Replica struct {
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
 func Start(cfg Config) (*Replica, error) {
 	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
+	cfg.Limits.Memory = cmp.Or(cfg.Limits.Memory, ram.Limit())
 	cfg.Limits.Inquiry = cmp.Or(cfg.Limits.Inquiry, longestInquiry)
 	r := &Replica{cfg: cfg, started: make(chan struct{})}
 	r.vouches.first, r.vouches.turn, r.changingMembers = rand.Uint64()>>1|1, make(chan struct{}, 1), make(chan struct{}, 1)
@@ -157,6 +162,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.controller = controller.New(r.ctx, controller.Config{ID: cfg.ID, Own: r.storage, Hung: r.storage.Hung, Archive: r.storage.Archive(), Net: cfg.Net, Clock: cfg.Clock,
 		Logger: cfg.Logger, WindowBytes: cfg.Limits.WindowBytes, Wrap: cfg.wrap}, controlled{r})
 	r.inquiry.polls, r.inquiry.longest = r.controller, cfg.Limits.Inquiry
+	r.queries.most = placesIn(cfg.Limits.Memory)
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record,

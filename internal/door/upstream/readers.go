@@ -43,7 +43,7 @@ func (qs *Queries) Read(conn net.Conn, call uint64, req *pb.Request, reply Reply
 		earlier.repeats = min(earlier.repeats+1, maxRepeats)
 	case earlier != nil:
 		reply(wire.Failure(pb.Code_CODE_INVALID, "the id %d belongs to another request that is unanswered", call))
-	case !wire.HasPlace(req, qs.places, r.places):
+	case !wire.HasPlace(req, wire.MaxQueries, qs.places, r.places):
 		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door is full of unanswered reads, and %d are this connection's: add a gateway", len(r.calls)))
 	default:
 		if qs.readers == nil {
