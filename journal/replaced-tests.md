@@ -827,3 +827,8 @@ An independent test planted two faults, and found that [this change](bugs/laggin
 | --- | --- | --- |
 | `TestANodeThatBeganEmptyKeepsItsLastCopiesWhileTheArchiveIsDown` | `replacesBundles` is always true | The node's disk took no later run, so it kept its bundles for those anyway. Now it catches up and must take the run's name, and an erasure then removes any bundle that it thinks it can spare |
 | `TestAReturningNodesPartOfALostObjectIsSaved` | `allowIndexes` checks nothing | The returning node's bundles stood in for its run. An erasure now removes them before it stops |
+
+## A share that gives way to its mount point
+
+An independent test found that `TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint` had become blind once uploads overlapped. Another run's failure ended the round before any upload began, so with its fault planted it failed 40 times of 100 on three cores, and never on one.
+Its mock now gives way as the first upload begins. With the same fault it failed 100 times of 100.

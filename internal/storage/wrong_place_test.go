@@ -65,10 +65,10 @@ func TestAnUploadThatLandsInAnEmptyBucketCountsForNothing(t *testing.T) {
 	n.check()
 }
 
-// unmounting is a share that gives way to its mount point once a run's object has been looked for.
+// unmounting is a share that gives way to its mount point as the first upload begins, after a run's object has been looked for.
 type unmounting struct {
 	share, point disk.FS
-	gone         atomic.Bool
+	sought, gone atomic.Bool
 }
 
 func (u *unmounting) now() disk.FS {
@@ -81,16 +81,22 @@ func (u *unmounting) now() disk.FS {
 func (u *unmounting) Open(name string) (disk.File, error) {
 	file, err := u.now().Open(name)
 	if err != nil {
-		u.gone.Store(true)
+		u.sought.Store(true)
 	}
 	return file, err
+}
+
+func (u *unmounting) List(dir string) ([]string, error) {
+	if dir == "." && u.sought.Load() {
+		u.gone.Store(true)
+	}
+	return u.now().List(dir)
 }
 
 func (u *unmounting) Create(name string) (disk.File, error) { return u.now().Create(name) }
 func (u *unmounting) Remove(name string) error              { return u.now().Remove(name) }
 func (u *unmounting) Rename(from, to string) error          { return u.now().Rename(from, to) }
 func (u *unmounting) MkdirAll(dir string) error             { return u.now().MkdirAll(dir) }
-func (u *unmounting) List(dir string) ([]string, error)     { return u.now().List(dir) }
 func (u *unmounting) SyncDir(dir string) error              { return u.now().SyncDir(dir) }
 func (u *unmounting) Free() (uint64, error)                 { return u.now().Free() }
 
