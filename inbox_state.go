@@ -76,7 +76,7 @@ func (k *stateKeeper) restore(ctx context.Context, skipsTrimmed bool) error {
 	for from <= k.last {
 		err := k.replay(ctx, &from)
 		if gone, ok := errors.AsType[*TrimmedError](err); ok && k.saved > k.last {
-			return errors.Join(err, k.checkReplaceable(ctx))
+			return errors.Join(err, k.irreplaceable())
 		} else if ok && skipsTrimmed {
 			from = gone.First
 		} else if ok {
@@ -125,6 +125,10 @@ func (k *stateKeeper) checkReplaceable(ctx context.Context) error {
 	if err != nil || kept.First <= 1 {
 		return err
 	}
+	return k.irreplaceable()
+}
+
+func (k *stateKeeper) irreplaceable() error {
 	return invalid(fmt.Errorf("the snapshot is ahead of the cursor, and the inbox no longer has the events to build the state anew: "+
 		"to keep the state, run `driftproof pool seek %s --cursor %d` or give a later number, and to drop it, run `driftproof pool seek %s --start`", k.block.Name(), k.saved, k.stream))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +38,34 @@ func TestAStateWhoseSnapshotIsInAGapIsRebuiltFromTheInbox(t *testing.T) {
 	loseASnapshot(t).countUpTo(70)
 }
 
-// loseASnapshot returns a cluster in which the latest snapshot of the block scans/0 is in a gap.
-func loseASnapshot(t *testing.T) *historyCluster {
-	c := startHistoryCluster(t, nil)
+func TestAStateThatCannotBeBuiltAnewAcrossAGapNamesTheWaysOn(t *testing.T) {
+	c, publish := startWithInbox(t)
+	admin := c.client.Admin()
+	publishRun := func(events int) {
+		publish(events)
+		c.check(admin.Erase(c.ctx)) // which seals
+	}
+	publishRun(5)
+	publishRun(23)
+	publishRun(72)
+	c.countUpTo(40)
+	c.countUpTo(50)
+	c.loseRuns("*-23e-*")
+	c.check(admin.Forced().Seek(c.ctx, "scans/block/0", driftproof.SeekOptions{Cursor: []byte("28+")}))
+	b, err := c.client.AcquireBlock(c.ctx, "scans", 0)
+	c.check(err)
+	err = b.ReadInboxWithState("in", "state", &countingState{stopAt: 70})
+	if advice := "to keep the state, run `driftproof pool seek scans/block/0 --cursor 39`"; err == nil || !strings.Contains(err.Error(), advice) {
+		t.Fatalf("the block stops with %v", err)
+	}
+	c.check(b.Release(c.ctx))
+	c.check(admin.Seek(c.ctx, "scans/block/0", driftproof.SeekOptions{Cursor: []byte("39")}))
+	c.countUpTo(70)
+}
+
+// startWithInbox returns a cluster that merges no runs, with the inbox "in" and the pool "scans".
+func startWithInbox(t *testing.T) (c *historyCluster, publish func(events int)) {
+	c = startHistoryCluster(t, nil)
 	c.options.FanIn = 1000
 	c.restartHolders(func() {})
 	admin := c.client.Admin()
@@ -47,13 +73,19 @@ func loseASnapshot(t *testing.T) *historyCluster {
 	c.check(admin.PutPool(c.ctx, driftproof.Pool{Name: "scans", Shards: 1, Partitions: 1, StartPaused: true}))
 	p, err := c.client.NewProducer(c.ctx, "in", driftproof.ProducerOptions{})
 	c.check(err)
-	c.check(p.Publish(c.ctx, make([]driftproof.Message, 100)...))
+	return c, func(events int) { c.check(p.Publish(c.ctx, make([]driftproof.Message, events)...)) }
+}
+
+// loseASnapshot returns a cluster in which the latest snapshot of the block scans/0 is in a gap.
+func loseASnapshot(t *testing.T) *historyCluster {
+	c, publish := startWithInbox(t)
+	publish(100)
 	c.countUpTo(40)
 	c.check(c.write(1)) // so that only the second snapshot has a run to itself
 	c.countUpTo(50)
 	c.countUpTo(60)
 	c.check(c.write(1))
-	c.check(admin.Erase(c.ctx))
+	c.check(c.client.Admin().Erase(c.ctx))
 	c.loseRuns("*-1e-*")
 	return c
 }

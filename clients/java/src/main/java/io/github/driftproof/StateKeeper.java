@@ -70,8 +70,7 @@ final class StateKeeper {
         }
       } catch (TrimmedException gone) {
         if (saved > last) {
-          checkReplaceable(partition);
-          throw gone;
+          throw irreplaceable();
         } else if (!skipsTrimmed) {
           throw new TrimmedException(
               String.format(
@@ -142,13 +141,17 @@ final class StateKeeper {
   /** Fails if a snapshot that is ahead of the cursor is all that is left of some events. */
   private void checkReplaceable(String partition) throws InterruptedException {
     if (client.describe(partition).first() > 1) {
-      throw Errors.invalid(
-          "the snapshot in %1$s is ahead of the cursor, and the inbox no longer has the events to"
-              + " build the state anew: to keep the state, run `driftproof pool seek %2$s --cursor"
-              + " %3$d` or give a later number, and to drop it, run `driftproof pool seek %1$s"
-              + " --start`",
-          stream, block.name(), saved);
+      throw irreplaceable();
     }
+  }
+
+  private RuntimeException irreplaceable() {
+    return Errors.invalid(
+        "the snapshot in %1$s is ahead of the cursor, and the inbox no longer has the events to"
+            + " build the state anew: to keep the state, run `driftproof pool seek %2$s --cursor"
+            + " %3$d` or give a later number, and to drop it, run `driftproof pool seek %1$s"
+            + " --start`",
+        stream, block.name(), saved);
   }
 
   private Results<Event> readAfter(String shard, long seq) {
