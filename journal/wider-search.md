@@ -171,3 +171,8 @@ Our first guess, that pages had been sized down to one event, was wrong: they he
 
 **Seed 900263 failed once in a search of 330 runs at f1c3830:** an erasure waited for an operator. A power cut came between a run's rewrite and the removal of the old file, and the new file was then damaged.
 The node could not tell that the old run had been replaced, and moved it to `abandoned`, which holds up erasures. An erasure [now deletes such a run](bugs/erasure-waits-for-a-run-that-was-replaced.md) once the repaired one shows its end.
+
+## Seed 9242081
+
+With 80 ms between zones it failed 3 runs of 8, each with a lease of 1 s that was suspended and not lost. We traced one. The operator handed the leadership over at 12.45 s, the new leader was elected at 13.13 s, and the lease was found suspended at 13.72 s.
+That is the known issue of a lease that is only a few round trips long, which `TestKnownBugALeaseOfAFewRoundTripsIsSuspended` shows. The stories of the other two runs had been overwritten.
