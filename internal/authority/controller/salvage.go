@@ -21,6 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // History that is gone from every disk of its set leaves holes in streams. Accepting the loss trims a stream through those before
@@ -123,7 +124,10 @@ func (c *Controller) AcceptLoss(s *RaftView, r LossRequest) (*pb.StorageSet, err
 	}
 	for i := 0; i < len(trims.ShardIds); i += trimBatch {
 		end := min(i+trimBatch, len(trims.ShardIds))
-		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end], WholeFrom: trims.WholeFrom[i:end], LeavesGaps: true}
+		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end], LeavesGaps: true}
+		if c.server.Version() >= uint32(version.V8) {
+			batch.WholeFrom = trims.WholeFrom[i:end]
+		}
 		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
 			return nil, err
 		}

@@ -78,6 +78,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.TrimRequest.force":             8,
 	"driftproof.internal.Request.objection":       8,
 	"driftproof.internal.Request.seeks_seen":      8,
+	"driftproof.internal.TrimMany.whole_from":     8,
 
 	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
 	"driftproof.internal.TrimMany.listed_loss":     6,
