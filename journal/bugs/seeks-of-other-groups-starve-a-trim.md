@@ -23,3 +23,8 @@ None beyond that of the other fix. Seeks of a group that reads the stream still 
 ## Test
 
 `TestOnlyItsOwnReadersOutdateTheVerdictOnATrim` in `internal/authority/state`.
+
+## Seeks of plain shards
+
+A later fix took every seek of a plain shard for one of a stream of snapshots. An independent test then made 1,400 such seeks a second, and only 5 trims of an inbox ended in 10 s, against 470.
+Such a seek now counts only if the old or the new cursor has the form of a snapshot's. `TestOnlyItsOwnReadersOutdateTheVerdictOnATrim` has all three cases.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
@@ -65,6 +66,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	if err != nil || !apply {
 		return err
 	}
+	ofSnapshots := inbox.MayBeSnapshotCursor(m.Cursor(ids[0])) || inbox.MayBeSnapshotCursor(cursor)
 	for _, id := range ids {
 		if m.live(m.shard(id)) { // or its next save would undo this
 			m.revoke(m.holdingOf(id), id)
@@ -83,7 +85,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	}
 	m.noteMove(ids[0], r, whole != nil)
 	m.outdateTrims()
-	m.noteSeekOf(ids[0])
+	m.noteSeekOf(ids[0], ofSnapshots)
 	return nil
 }
 

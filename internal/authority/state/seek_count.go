@@ -14,13 +14,13 @@ import (
 // Seeks counts those commands from version 8 on.
 func (m *Machine) Seeks() uint64 { return m.seeks }
 
-func (m *Machine) noteSeekOf(id wire.ShardID) {
+func (m *Machine) noteSeekOf(id wire.ShardID, ofSnapshots bool) {
 	switch p, _ := m.poolOf(id); {
 	case p != nil && p.group != nil:
 		m.notePlaced(p)
 	case p != nil && p.outer != nil:
 		m.notePlaced(p.outer)
-	default: // it may be a stream of snapshots, whose block then needs its whole partition
+	case ofSnapshots: // its block may now need its whole partition
 		for _, p := range m.pools {
 			if p.inner != nil {
 				m.notePlaced(p)

@@ -130,7 +130,9 @@ func TestOnlyItsOwnReadersOutdateTheVerdictOnATrim(t *testing.T) {
 		{seek("own"), "scans/0"},
 		{seekBlock("another source"), ""},
 		{seekBlock("0" + inbox.SuffixOf("in")), "in/0"},
-		{request(&pb.SeekRequest{Name: "scans/0", To: &pb.SeekRequest_Cursor{Cursor: []byte("x")}}), "in/0"}, // which may have had a block's snapshots
+		{request(seekTo("scans/0", "1 1 0"+inbox.SuffixOf("in"))), "in/0"},
+		{request(seekTo("scans/0", "x")), "in/0"}, // which had a block's snapshots
+		{request(seekTo("scans/0", "y")), ""},
 	} {
 		seen := r.m.Seeks()
 		step.command.Stamp = r.must(&pb.StampRequest{}).GetStamp().GetStamp()
