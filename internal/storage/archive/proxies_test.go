@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"testing"
@@ -52,6 +53,21 @@ func TestAFailureToListOldVersionsDoesNotPassForNone(t *testing.T) {
 			if _, err := a.OldVersions(t.Context()); versioned && err == nil || !versioned && c.lasting && err != nil {
 				t.Errorf("%s, versioned=%v: the listing gave %v", name, versioned, err)
 			}
+		}
+	}
+}
+
+// Readers take either kind of EOF for the end of an object, and so for damage.
+func TestAClosedConnectionIsNoShortObject(t *testing.T) {
+	for _, sent := range []string{"", "HTTP/1.1 206 Partial Content\r\nContent-", "HTTP/1.1 206 Partial Content\r\nContent-Range: bytes 0-9/10\r\nContent-Length: 10\r\n\r\nhalf"} {
+		a := archiveBehind(t, func(w http.ResponseWriter, _ *http.Request) {
+			if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+				_, _ = io.WriteString(conn, sent)
+				_ = conn.Close()
+			}
+		})
+		if err := a.bucket.Get(t.Context(), "run", make([]byte, 10), 0); err == nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("a close after %q gave %v", sent, err)
 		}
 	}
 }

@@ -180,10 +180,8 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	if err := checkRange(aws.ToString(got.ContentRange), offset, len(b)); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(received{ctx, got.Body}, b); err != nil {
-		return fmt.Errorf("the reply was cut short: %v", err) //nolint:errorlint // an EOF would pass for the object's end
-	}
-	return nil
+	_, err = io.ReadFull(received{ctx, got.Body}, b)
+	return notTheEnd(err)
 }
 
 func (s *s3) List(ctx context.Context) ([]string, error) {

@@ -86,11 +86,11 @@ func request[In, Out any](ctx context.Context, c *s3Client, call func(context.Co
 		return out, nil
 	}
 	if failed, unanswered := errors.AsType[*url.Error](err); unanswered {
-		return new(Out), failed.Err
+		return new(Out), notTheEnd(failed.Err)
 	}
 	answer, answered := errors.AsType[*smithyhttp.ResponseError](err)
 	if !answered || answer.Response == nil || answer.HTTPStatusCode() < http.StatusMultipleChoices {
-		return new(Out), err
+		return new(Out), notTheEnd(err)
 	}
 	r := refusal{status: answer.HTTPStatusCode()}
 	if cause, ok := errors.AsType[smithy.APIError](err); ok {
@@ -102,6 +102,14 @@ func request[In, Out any](ctx context.Context, c *s3Client, call func(context.Co
 		}
 	}
 	return new(Out), r
+}
+
+// notTheEnd keeps the end of a connection from passing for the end of an object, which would then count as damaged.
+func notTheEnd(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the reply was cut short: %v", err) //nolint:errorlint // that is the point
+	}
+	return err
 }
 
 // growStack gives a new goroutine at once the stack that the client's calls need. Doubling it step by step, deep inside
