@@ -28,13 +28,41 @@ const (
 // growth has where an inbox's partitions ended at some service times, oldest first. A list is never changed.
 type growth []partitionEnds
 
+// partitionEnds shares with the note before it the pieces in which no partition has grown.
 type partitionEnds struct {
-	at         time.Duration
-	partitions []state.Partition
+	at     time.Duration
+	pieces []*[endsInAPiece]wire.Seq
 }
 
-func (g growth) with(note partitionEnds) (kept growth) {
-	if len(g) > 0 && slices.Equal(g[len(g)-1].partitions, note.partitions) {
+const endsInAPiece = 32
+
+func (n partitionEnds) has(partition int, seq wire.Seq) bool {
+	return partition/endsInAPiece < len(n.pieces) && n.pieces[partition/endsInAPiece][partition%endsInAPiece] > seq
+}
+
+func (n partitionEnds) followedBy(at time.Duration, partitions []state.Partition) partitionEnds {
+	next := partitionEnds{at, make([]*[endsInAPiece]wire.Seq, 0, (len(partitions)+endsInAPiece-1)/endsInAPiece)}
+	for some := range slices.Chunk(partitions, endsInAPiece) {
+		var ends [endsInAPiece]wire.Seq
+		for i, p := range some {
+			ends[i] = p.Next
+		}
+		if i := len(next.pieces); i < len(n.pieces) && *n.pieces[i] == ends {
+			next.pieces = append(next.pieces, n.pieces[i])
+		} else {
+			next.pieces = append(next.pieces, new(ends))
+		}
+	}
+	return next
+}
+
+func (g growth) with(at time.Duration, partitions []state.Partition) (kept growth) {
+	var last partitionEnds
+	if len(g) > 0 {
+		last = g[len(g)-1]
+	}
+	note := last.followedBy(at, partitions)
+	if len(g) > 0 && slices.Equal(last.pieces, note.pieces) {
 		return g
 	}
 	for i, n := range g {
@@ -47,8 +75,7 @@ func (g growth) with(note partitionEnds) (kept growth) {
 
 // age returns how long a partition is known to have had an event.
 func (g growth) age(partition int, seq wire.Seq, now time.Duration) time.Duration {
-	has := func(i int) bool { return partition < len(g[i].partitions) && g[i].partitions[partition].Next > seq }
-	if first := sort.Search(len(g), has); first < len(g) {
+	if first := sort.Search(len(g), func(i int) bool { return g[i].has(partition, seq) }); first < len(g) {
 		return max(now-g[first].at, 0)
 	}
 	return 0
@@ -56,7 +83,7 @@ func (g growth) age(partition int, seq wire.Seq, now time.Duration) time.Duratio
 
 // beginsAfter reports whether an event may be older than the first note.
 func (g growth) beginsAfter(partition int, seq wire.Seq) bool {
-	return len(g) == 0 || partition < len(g[0].partitions) && g[0].partitions[partition].Next > seq
+	return len(g) == 0 || g[0].has(partition, seq)
 }
 
 // inboxNotes has the growth of each inbox since the server started, since it last fell behind, or since a recovery, which may have taken numbers back.
@@ -89,9 +116,10 @@ func (r *Readers) NoteInboxes() {
 	})
 	all := map[string]growth{}
 	for _, name := range names {
-		var note partitionEnds
-		r.server.Peek(func(m *state.Machine) { note = partitionEnds{m.ServiceTime(), m.Partitions(name)} })
-		all[name] = r.inboxes.get(name, floor, note.at).with(note)
+		var at time.Duration
+		var partitions []state.Partition
+		r.server.Peek(func(m *state.Machine) { at, partitions = m.ServiceTime(), m.Partitions(name) })
+		all[name] = r.inboxes.get(name, floor, at).with(at, partitions)
 	}
 	r.inboxes.mu.Lock()
 	defer r.inboxes.mu.Unlock()
