@@ -24,6 +24,9 @@ type guard struct {
 // A guard names at most namedReaders. It reads at most guardReads events to learn that a group is past them.
 const namedReaders, guardReads = 8, 20_000
 
+// readersAtOnce ends a step of a trial early, since appends wait for each step and a stream may have a thousand readers.
+const readersAtOnce = 16 * namesAtOnce
+
 var errTooManyReads = pb.Errorf(pb.Code_CODE_INVALID, "more than %d streams are past the limit and have events that a group has yet to read, which is too many to check: "+
 	"set the rule for narrower prefixes first, or force it", guardReads)
 
@@ -141,16 +144,28 @@ func (a Call) TryRule(rule *pb.RetentionRule, sweep func(context.Context, Trial)
 
 // try sweeps only the streams that the new rules would keep less of, and that a reader for which they do not wait has not come to the end of.
 func (g *guard) try(t Trial, shards int, sweep func(context.Context, Trial) ([]wire.Seq, error)) error {
+	reached := make(map[string]time.Duration, len(g.groups))
+	for _, group := range g.groups {
+		reached[group.name] = group.reached
+	}
+	var rule *pb.RetentionRule
+	ruleOf := -1 // the stream that was asked about last
 	counts := func(m *state.Machine, id wire.ShardID, r Reader) bool {
-		rule := m.RetentionAmong(t.Rules, id)
-		return !r.awaitedBy(m, rule, t.BySize) && (t.BySize || r.Kind != AGroup ||
-			slices.ContainsFunc(g.groups, func(group savedGroup) bool { return group.name == r.Name && group.reached <= t.Now-rule.MaxAge() }))
+		if int(id) != ruleOf {
+			rule, ruleOf = m.RetentionAmong(t.Rules, id), int(id)
+		}
+		return !r.awaitedBy(m, rule, t.BySize) && (t.BySize || r.Kind != AGroup || reached[r.Name] <= t.Now-rule.MaxAge())
 	}
 	t.Streams, t.Sets = make([]bool, shards), map[wire.SetID]bool{}
+	var work int // of the present step, in readers that a stream was held against
 	look := func(m *state.Machine, id wire.ShardID) {
-		if first, next := m.Bounds(id); first == next || !m.DeletesMoreOf(id, t.Rules, t.BySize) {
+		first, next := m.Bounds(id)
+		if first == next || !m.DeletesMoreOf(id, t.Rules, t.BySize) {
 			return
-		} else if readers := g.behind(m, id, next, m.LastAppend(id), counts); len(readers) == 0 {
+		}
+		inbox, _ := m.InboxOf(id)
+		work += len(g.groups) + len(g.OfInbox[inbox])
+		if readers := g.behind(m, id, next, m.LastAppend(id), counts); len(readers) == 0 {
 			return
 		} else if readers[0].Kind == ASnapshot && !m.Retention(id).GetStrict() && len(g.passed) == 0 {
 			g.passed = readers[:1] // nothing replaces the snapshot of a quiet block before its time comes
@@ -162,7 +177,8 @@ func (g *guard) try(t Trial, shards int, sweep func(context.Context, Trial) ([]w
 	err := g.InTurn(responseRead, func(ctx context.Context) (err error) {
 		for id := 0; id < shards && err == nil; err = cmp.Or(ctx.Err(), turns.Yield(ctx)) {
 			g.server.Peek(func(m *state.Machine) {
-				for end := min(id+namesAtOnce, shards); id < end; id++ {
+				work = 0
+				for end := min(id+namesAtOnce, shards); id < end && work < readersAtOnce; id++ {
 					look(m, wire.ShardID(id))
 				}
 			})
