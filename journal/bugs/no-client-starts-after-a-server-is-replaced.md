@@ -23,6 +23,7 @@ A new client with TLS needs answers from most of its given addresses, and one wh
 | Believe it if a successor that it lists agrees | That is the hole which the fix closed: two revoked nodes can say the same |
 | Believe it if most given addresses agree | Then the client has enough answers already |
 | Have the CA sign each removal | The cluster does not have the CA's key, and this needs a new format. Not built |
+| Have most of the old members sign each change of members | It needs a new format, and code in all four clients. And it is weaker: a thief would still need two revoked keys, but only one of the addresses |
 
 These were judged by reasoning, and by the pairs of cases with the same inputs in `TestTheKeyWaitsForEnoughAnswers`.
 

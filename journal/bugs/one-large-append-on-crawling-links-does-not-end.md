@@ -34,6 +34,9 @@ The trial's control, at 2 Mbit/s, is unsteady too. With ten run at once, it took
 [relayed renewals](short-lease-ends-before-a-cut-off-leader-hands-over.md) and elections followed the present round trip. It took 67, 77, 106, 154 and 160 s afterward, and
 over 170 s in one separate run. Those two fixes do not cure the fault at 1 Mbit/s.
 
+Three runs during the work on 0.8.0 reached terms 7, 13 and 14 in 170 s, and the servers sent 58 or 59 MB in each. Of the 17 times that a leader stepped down, 13 were for lack of a majority's answers, and 4 for the rule on crawling links.
+So the heartbeats that are crowded out still matter most. No fifth attempt was built. It would change both how every entry is sent and the order in which a door sends its bundles again.
+
 ## Cost
 
 None, since nothing was kept.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -44,8 +45,9 @@ func (m *Machine) cursorAge(p *pool, block uint32) time.Duration {
 // CursorAges returns the age of each block's cursor, if there is a pool of that name and it has partitions.
 func (m *Machine) CursorAges(pool string) (ages []time.Duration) {
 	if p := m.poolsBy[pool]; p != nil && p.inner != nil {
+		ages = make([]time.Duration, p.inner.size)
 		for block := range p.inner.size {
-			ages = append(ages, m.cursorAge(p, block))
+			ages[block] = m.cursorAge(p, block)
 		}
 	}
 	return ages
@@ -54,8 +56,8 @@ func (m *Machine) CursorAges(pool string) (ages []time.Duration) {
 // progressOf is a pool's info with the age of its oldest cursor, and what a group skips.
 func (m *Machine) progressOf(p *pool) *pb.PoolInfo {
 	info := p.info()
-	for _, age := range m.CursorAges(p.name) {
-		info.CursorAgeMs = max(info.CursorAgeMs, uint64(age.Milliseconds()))
+	if p.inner != nil && len(p.cursorTimes) > 0 {
+		info.CursorAgeMs = uint64((m.clock.now - slices.Min(p.cursorTimes)).Milliseconds())
 	}
 	info.SkipsTrimmed = p.group != nil && p.group.trimsSkipped == everyTrim
 	return info
