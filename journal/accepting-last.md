@@ -59,6 +59,26 @@ A door must tell a returning worker from a newcomer before it can rest safely.
 We thought of three more, and built none. A bulletin could tell a client to come back later, but the first wave alone takes two cores. A hello could mark a first connection, but four clients would have to.
 Service time could stand still while renewals come late, but an overload that outlasts the grace would end the leases all the same.
 
+### A busy door does not wait until it is closed
+
+The second or two before the doors closed was enough to start an overload that fed itself. So a door now also accepts last while it has 1,500 renewals a second for each core, and those are most of its work.
+A worker that waits behind newcomers there [keeps its lease](excuses.md). Of 16 seeds with 32,000 newcomers, six had lost a fifth to a half of the admitted workers' rate, and none does now. Nine had suspensions, and three do.
+The servers' doors, which take the bulletins, still rest only once all are closed. A gateway's death costs what it did.
+
+### Quieter clients did not help enough
+
+With 48,000 workers on one core, probes and openings grow to twice the useful packets. [A patch](patches/quiet-when-full.diff) has a client hold back once a door has asked for fewer renewals.
+
+| A client that was told so | Events a second, of 8,000 | Suspensions in 30 to 60 s |
+| --- | --- | --- |
+| As it is | 1,057 | 76,392 |
+| Probes or searches once in a lease | 2,498 | 94,336 |
+| Repeats a renewal only after 4.5 s | 2,652 | 126,336 |
+| Both | 5,861 | 329,104 |
+| Probes once in two leases, and repeats a renewal after one | 6,982 | 50,144 |
+
+That fleet is a quarter more than the core carries, so no rule ends the suspensions. The last row also took 17 s to leave a dead gateway with 40,000 workers, and suspended thousands in a seed that otherwise had none. We kept none of them.
+
 ## With real processes
 
 These are runs of `bench/crowd` for 62 s on a quiet machine, in turn, with all nodes on one core and 24,000 workers. The cells have the three runs. The first run before had steal, and never filled the core with workers.

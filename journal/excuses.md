@@ -40,6 +40,9 @@ These are sessions that expired in the simulation, for each seed.
 | `no-udp`, 24,000 workers on one core | 848, 48, 624, 896 | 32, 32, 112 (in longer runs) | 32, 0, 0, 224 | 0 in six |
 | `newcomers`, 20,000 workers, 30% without UDP, and a gateway dies | Not run | 16, 32, 16, 0 | Not run | 0 in six |
 
+With real processes, `bench/crowd` ran with all nodes on one core and the fleet on two, leases of 2 s, 14,000 workers that came in a burst, and a gateway's death. All three cores were full.
+It lost 418, 547 and 1,598 leases before, and none in two runs after. Each run had 6,000 to 13,500 suspensions.
+
 ## Wrong guesses
 
 - **That the two storms at the nodes' limit lose leases.** With UDP they lose none, and did not before: 48,000 workers on one core were all suspended for a minute, and no session expired.

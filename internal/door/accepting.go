@@ -12,7 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
-// A new connection costs as much as twenty renewals, and Go has no priorities. So while renewals fill the cluster, a door lets all that is ready
+// A new connection costs as much as twenty renewals, and Go has no priorities. So while renewals are enough to fill it, or fill the cluster, a door lets all that is ready
 // run after each connection, and rests if that took long. New clients thus get only the CPU that the others leave, and wait in the kernel, where
 // they cost nothing. See journal/accepting-last.md.
 const (
@@ -67,9 +67,9 @@ func (d *Door) accept(raw net.Conn) {
 	go c.serve()
 }
 
-// giveWay does nothing while the cluster has room, since a worker that has lost its connection waits in the same queue.
+// giveWay does nothing at a door with fewer renewals, since a worker that has lost its connection waits in the same queue.
 func (d *Door) giveWay(cores int) {
-	if d.upstream.TakesWorkers() {
+	if !d.upstream.AcceptsLast() {
 		return
 	}
 	clk := clock.Steady(d.cfg.Clock)

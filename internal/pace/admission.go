@@ -42,7 +42,8 @@ type Admission struct {
 	quickest time.Duration
 	// left counts down from waryFor.
 	left int
-	full bool
+	// busy says that its renewals are enough to fill it, and full that it also has a queue.
+	busy, full bool
 	// These are its renewals in the latest second, on average, and when it closed.
 	latest, usual, carried float64
 	// spare is how far they have since fallen below half of that, while there is no queue. The workers that filled the cluster have then gone.
@@ -70,7 +71,8 @@ func (a *Admission) OnSecond(l Load) {
 	renewals, many, least := float64(l.Renewals), renewalsForACore*l.Cores, renewalsForACore*min(l.Cores, 1)
 	a.latest, a.usual = renewals, a.usual+(renewals-a.usual)/usualSeconds
 	// The burst at the end of an outage is no fleet.
-	a.left, a.full = max(a.left-1, 0), mostly && hasQueue && min(renewals, 2*a.usual) >= many
+	a.busy = mostly && min(renewals, 2*a.usual) >= many
+	a.left, a.full = max(a.left-1, 0), a.busy && hasQueue
 	// A full leader and a slow link look alike to one door. So that is no word for the others, which see a full leader themselves.
 	if a.full || mostly && queued > longest && 2*a.usual >= least {
 		a.Close()
@@ -109,6 +111,10 @@ func (a *Admission) Slower() bool { return a.left > waryFor-slowerFor && a.spare
 
 // Closed reports whether all new workers wait.
 func (a *Admission) Closed() bool { return a.left > waryFor-closedFor && a.spare == 0 }
+
+// AcceptsLast reports whether new connections should get only the CPU that other work leaves. A busy door does not wait until it
+// is closed, since a second of unchecked connections can start an overload that feeds itself.
+func (a *Admission) AcceptsLast() bool { return a.busy || a.Closed() }
 
 // Admit returns how long a new worker must wait before it asks again, or 0.
 func (a *Admission) Admit() time.Duration {

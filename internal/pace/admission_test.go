@@ -204,3 +204,17 @@ func TestLateRenewalsCloseADoorFrom750ASecondForItsFirstCore(t *testing.T) {
 		}
 	}
 }
+
+func TestADoorWithManyRenewalsAcceptsLastBeforeItHasAQueue(t *testing.T) {
+	for load, want := range map[Load]bool{
+		{Cores: 1, Renewals: 2000}:                        true,
+		{Cores: 1, Renewals: 1000}:                        false,
+		{Cores: 8, Renewals: 3000}:                        false,
+		{Cores: 1, Renewals: 2000, AppendBytes: 50 << 20}: false,
+	} {
+		var a Admission
+		if a.pass(usualSeconds, load); a.AcceptsLast() != want || a.Closed() {
+			t.Errorf("with %+v, it accepts last: %v, and is closed: %v", load, a.AcceptsLast(), a.Closed())
+		}
+	}
+}

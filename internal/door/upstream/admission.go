@@ -66,6 +66,13 @@ func (u *Upstream) TakesWorkers() bool {
 	return !u.admission.core.Closed()
 }
 
+// AcceptsLast is that of pace.Admission.
+func (u *Upstream) AcceptsLast() bool {
+	u.admission.mu.Lock()
+	defer u.admission.mu.Unlock()
+	return u.admission.core.AcceptsLast()
+}
+
 // Open takes a request that opens or closes a session.
 func (u *Upstream) Open(from net.Conn, req *pb.Request, reply Reply) {
 	var wait time.Duration

@@ -45,7 +45,18 @@ func TestOneCoreCarries32000WorkersThroughAGatewaysDeath(t *testing.T) {
 	}
 }
 
-// About three seeds in five miss, and which ones changes with the code.
+func TestNewcomersDoNotSlowTheWorkersThatWereAdmitted(t *testing.T) {
+	t.Parallel()
+	const admitted, rate = 32_000, 5333
+	r := run(t, storm(t, "newcomers", admitted, rate, 8))
+	var m misses
+	m.none(r, Expiries, LostLeases)
+	confirmed := r.Between(2, 22).Rate(Confirmed)
+	m.unless(confirmed >= 0.95*rate, "%.0f events a second are confirmed, and those that were admitted offer %d", confirmed, rate)
+	m.fail(t)
+}
+
+// About one seed in five misses, and which one changes with the code.
 func TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted(t *testing.T) {
 	t.Parallel()
 	const admitted, rate = 32_000, 5333
@@ -61,7 +72,7 @@ func TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted(t *testing.T) {
 	m.expect(t, "64,000 workers stop the 32,000 that one core should carry")
 }
 
-// Real workers then lose leases too, as bench/crowd shows.
+// Real workers are then suspended too, as bench/crowd shows.
 func TestKnownBugAFleetAtTheNodesLimitDoesNotOutlastAGatewaysDeath(t *testing.T) {
 	t.Parallel()
 	loseAGateway(t, 48_000, 1).expect(t, "a fleet whose renewals fill the nodes is suspended when a gateway dies")

@@ -67,7 +67,7 @@ func (d *door) accept() {
 		d.spawn(func() { d.readHello(c) })
 	}
 	yieldedAt := d.time()
-	if d.upstream.TakesWorkers() {
+	if !d.upstream.AcceptsLast() {
 		d.acceptNext()
 		return
 	}
