@@ -124,6 +124,18 @@ A standby whose hello had no mark is dropped in the same way once it has become 
 A program of 0.7.0 with 60 producers in six clients, half of them named, published, resumed and replayed for 15 s while its connections were cut after 100 ms or 1 s on average or not at all, with and without UDP, and with reads that were 40 ms late.
 No producer stopped, and each of about 680,000 events was stored once and in order. A program of 0.6.0 tried other events under a used id 45,503 times, across 285 connections, and had none confirmed.
 
+Such programs of 0.7.0 and 0.7.1 also ran, with TLS and beside 1,200 idle clients, through the roll from 0.7.0, `upgrade finish` and kills of the nodes in turn. In both of two runs no producer stopped, and every event was stored once.
+In the first, four other tests shared the two cores, and 3 of 18 leases were lost at some time in it. In the second, which had the cores to itself, none was.
+
+| A worker of 0.7.0 with a lease of 2 s opens a used id, with TLS | That takes | Its slowest append |
+| --- | --- | --- |
+| With UDP | 17 to 24 ms | 29 ms |
+| Without, so that it has a standby | 62 to 83 ms | 81 ms |
+| With UDP, beside 2,400 clients at two gateways | 12 to 16 ms | 60 ms |
+| Without, likewise | 65 to 114 ms | 102 ms |
+
+Each row is four workers in one run, and none lost its lease.
+
 ### What remains
 
 Two losses with a client of 0.6.0 remain a known issue. Each also needs other events under numbers that are taken, which the manual forbids.

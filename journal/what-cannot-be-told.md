@@ -76,6 +76,11 @@ A server that hears nobody [cannot tell](eased-promises.md#trims-and-stale-reads
 A worker stores items 1 to 3 and stops. In one run the source drops them by age or by compaction. In the other it loses item 3, gives that number to a new item, and then drops
 all three. The next worker sees the same in both. Here we refuse both, since the second run loses an item in silence. `NeverReuses` tells the client that the second cannot happen.
 
+## An outdated answer about a source that has dropped everything
+
+A worker has stored items 1 to 3, and has seen the source drop them. It is then told that the source has item 1 and ends there. In one run a deposed server said so. In the other the source has gone back, and goes on to give the numbers 2 and 3 to new items
+and to drop all three. The next worker is told in both that the source begins at 4. Here too we refuse both, since the second run loses two items in silence, and a worker has seen the only sign of it that there will ever be.
+
 ## A cursor that the program makes itself
 
 The service sees only a cursor's bytes, and never the source. A worker that goes on from the number 2 sends the same appends whether or not its source was created again.

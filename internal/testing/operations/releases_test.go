@@ -54,8 +54,9 @@ func TestAnEarlierCommandMayNotGoOnWithAUsedID(t *testing.T) {
 	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
 	for _, producer := range []string{"scans.csv", c.issueProducer(t)} {
-		_, err := c.publishWith(earlier, producer, "1", longHeader+"a\nb\nc\nd\n")
-		check(t, err)
+		first := c.command("publish", "in", "--producer", producer)
+		first.Stdin = strings.NewReader(longHeader + "a\nb\nc\nd\n")
+		succeeds(t, first)
 		if out, err := c.publishWith(earlier, producer, "17", "x\ny\nz\nd\n"); err == nil || !strings.Contains(out, "0.8.0 or later") {
 			t.Errorf("other lines under numbers that %s had taken got %v: %s", producer, err, out)
 		}
