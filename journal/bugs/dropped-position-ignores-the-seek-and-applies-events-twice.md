@@ -28,19 +28,22 @@ From version 7 a group remembers that a seek to a time or to the present has mov
 ## Cost
 
 One byte for each group in a snapshot. Seeks from before version 7 are not remembered, so from release 0.8.0 on an empty position is also refused while the share's cursor is still that of such a seek.
-That covers a consumer which was stopped for the seek. One that ran on has overwritten the cursor with its own position, and then nothing tells of the seek.
-That case is open. These ways to close it were weighed against the code, and none was built:
+That covers a consumer which was stopped for the seek. One that ran on has overwritten the cursor with its own position.
 
-| Attempt | Why it fails |
+We first held that nothing then tells of the seek, and set out to prove it by two histories with the same snapshot. But the state has two facts that we had overlooked. A group's time of creation, beside the time at which version 7 began,
+says whether it is older. And the stamps name every seek, until they are forgotten in bulk, which they also record. They do not say where a seek went.
+
+The missing rule is that **a seek that cannot be ruled out counts as a move.** At `upgrade finish`, a group from before version 7 counts as moved unless its stamps show no seek, or all its shares are at their beginning.
+So such a group may now refuse an empty position that 0.7.0 rightly took: if its only seek went to the start, or if the stamps were forgotten, as after a recovery. `group seek --start` ends that. Younger groups are not affected.
+
+| Option | Why not |
 | --- | --- |
 | Tell the seek from the saved position, which says where its feed began | Such a consumer never reads from the seek's cursor, so it saves the same position with a seek as without |
 | Tell it from the share's token | A restart of the consumer raises that too |
-| Find the seek in the log or among the stamps | The log is cut and stamps are forgotten, and a backup has no log |
-| Refuse for every group from before version 7 | The state of 0.7.0 does not say at which version a group was made, so that means every group |
 | Refuse whenever the share has a saved position | That stops each share of an export that has no file yet, and every consumer whose database was restored to before its first page |
 
 ## Test
 
 The end of the conformance rule `AnEmptyOwnPositionMeansTheBeginning`, in which the consumer got all three events again without the fix, and
 `TestAGroupRefusesEmptyPositionsFromAMoveUntilAllOfItGoesToTheStart` and `TestASeekFromBeforeVersion7StillRefusesAnEmptyPosition` in `internal/authority/state`.
-`TestKnownBugAnOverwrittenSeekFromBeforeVersion7AllowsAnEmptyPosition` there shows the open case.
+`TestAGroupThatMayHaveBeenMovedBeforeVersion7RefusesAnEmptyPosition` there has the overwritten seeks.

@@ -164,10 +164,10 @@ func (m *Machine) poolSought(name string) string {
 	return ""
 }
 
-const groupPart = "group-part"
+const seekKind, groupPart = "seek", "group-part"
 
 func orderAsPartOf(group string) (follows, marks *subject) {
-	return &subject{"seek", group}, &subject{groupPart, group}
+	return &subject{seekKind, group}, &subject{groupPart, group}
 }
 
 // cursorFor returns the cursor that a seek gives a shard.

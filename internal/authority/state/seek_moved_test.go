@@ -2,10 +2,10 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -44,21 +44,53 @@ func TestASeekFromBeforeVersion7StillRefusesAnEmptyPosition(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnOverwrittenSeekFromBeforeVersion7AllowsAnEmptyPosition(t *testing.T) {
-	r := newRig(t)
-	r.m.BeginAt(version.V6)
-	r.must(&pb.PoolSpec{Name: "g", Shards: 1, StartPaused: true, Group: &pb.GroupSpec{Prefix: "scans/"}})
-	r.must(&pb.SeekRequest{Name: "g", To: &pb.SeekRequest_Now{Now: &pb.Done{}}})
-	session := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
-	r.must(&pb.AcquireRequest{Session: session, Counter: 1, Shards: []string{"g/0"}})
-	id, _ := r.m.Lookup("g/0")
-	save := wire.Save{Number: 1, Next: 1, Cursor: []byte("its own")}.Head(nil, nil)
-	save.Secret, save.Shard, save.Token = r.m.writers[r.m.shard(id).holder].bound, id, r.m.Token(id)
-	r.apply(bundleEntry(save))
-	if string(r.m.Cursor(id)) != "its own" {
-		t.Fatalf("the save gave %v", r.out.Statuses)
+func TestAGroupThatMayHaveBeenMovedBeforeVersion7RefusesAnEmptyPosition(t *testing.T) {
+	toNow := func(name string) *pb.SeekRequest {
+		return &pb.SeekRequest{Name: name, To: &pb.SeekRequest_Now{Now: &pb.Done{}}}
 	}
-	r.must(&pb.ClusterVersion{Version: version.V7})
-	r.must(&pb.ClusterVersion{Version: version.V8})
-	knownbug.Expect(t, r.m.CheckEmptyPosition("g", 0) == nil, "an empty position gets the history again after a seek")
+	toStart := &pb.SeekRequest{Name: "g", To: &pb.SeekRequest_Start{Start: &pb.Done{}}}
+	for name, c := range map[string]struct {
+		seek                        *pb.SeekRequest
+		madeLater, forgets, refused bool
+	}{
+		"the group was moved":                  {seek: toNow("g"), refused: true},
+		"a share was moved":                    {seek: toNow("g/0"), refused: true},
+		"its seek has been forgotten":          {seek: toNow("g"), forgets: true, refused: true},
+		"it has had no seek":                   {},
+		"it was made and rewound at version 7": {seek: toStart, madeLater: true, forgets: true},
+	} {
+		r := newRig(t)
+		r.m.BeginAt(version.V6)
+		upgrade := func() {
+			r.apply(wire.TickEntry(time.Millisecond))
+			r.must(&pb.ClusterVersion{Version: version.V7})
+			r.apply(wire.TickEntry(time.Millisecond))
+		}
+		if c.madeLater {
+			upgrade()
+		}
+		r.must(&pb.PoolSpec{Name: "g", Shards: 1, StartPaused: true, Group: &pb.GroupSpec{Prefix: "scans/"}})
+		if c.seek != nil {
+			r.do(r.stamped(c.seek))
+		}
+		session := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
+		r.must(&pb.AcquireRequest{Session: session, Counter: 1, Shards: []string{"g/0"}})
+		id, _ := r.m.Lookup("g/0")
+		save := wire.Save{Number: 1, Next: 1, Cursor: []byte("its own")}.Head(nil, nil)
+		save.Secret, save.Shard, save.Token = r.m.writers[r.m.shard(id).holder].bound, id, r.m.Token(id)
+		if r.apply(bundleEntry(save)); string(r.m.Cursor(id)) != "its own" {
+			t.Fatalf("the save gave %v", r.out.Statuses)
+		}
+		if upgrade(); c.forgets {
+			r.m.stamps = stampBook{issued: r.m.stamps.issued, forgotten: r.m.stamps.issued}
+		}
+		r.m = reload(t, snapshotOf(r.m))
+		r.must(&pb.ClusterVersion{Version: version.V8})
+		if err := r.m.CheckEmptyPosition("g", 0); (err != nil) != c.refused {
+			t.Errorf("%s: an empty position gives %v", name, err)
+		}
+		if r.do(r.stamped(toStart)); r.m.CheckEmptyPosition("g", 0) != nil {
+			t.Errorf("%s: a seek to the start has not ended the refusal", name)
+		}
+	}
 }

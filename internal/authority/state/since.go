@@ -29,6 +29,7 @@ const (
 	keptResizes     applyRule = version.V6 // a group keeps its cursors from before its last resizes, however many shares it had
 	timelyDeals     applyRule = version.V7 // the bound on the wait for a first deal includes the time that the deal takes
 	notedMoves      applyRule = version.V7 // a group remembers that a seek has moved it
+	doubtedMoves    applyRule = version.V8 // and an older group counts as moved if it may have been
 	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
 	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted
 	countedNames    applyRule = version.V6 // the limit on names counts their bytes, where it counted the memory that they took

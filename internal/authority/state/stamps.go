@@ -204,7 +204,7 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			overrides: func() bool { return m.changesState(key, b.SetPoolState) }}
 		c.repeatable = b.SetPoolState.GetForResize() // it does not replace an operator's command that it has overtaken
 	case *pb.Request_Seek:
-		c = adminCommand{kind: "seek", name: b.Seek.GetName(), partOf: m.poolSought(b.Seek.GetName()),
+		c = adminCommand{kind: seekKind, name: b.Seek.GetName(), partOf: m.poolSought(b.Seek.GetName()),
 			run:       func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
 			confirm:   func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, false) },
 			overrides: func() bool { return m.seek(key, b.Seek, false) == nil }}

@@ -35,6 +35,7 @@ func (m *Machine) setVersion(to *pb.ClusterVersion) {
 		m.beginNotingFormer(v)
 		m.doubtUnsummed(v)
 		m.beginWaiting(v)
+		m.doubtEarlyGroups(v)
 		m.beginListing(v)
 		m.version, m.out.Raised = v, to
 	}
