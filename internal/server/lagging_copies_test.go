@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,35 +93,131 @@ func TestANodeThatTakesALostObjectsNameKeepsItsBundles(t *testing.T) {
 	c.wantNothingLost()
 }
 
-func TestADamagedObjectIsSavedFromTheBundlesOfANodeThatWasAway(t *testing.T) {
-	c, away, object := lagBehindAnObject(t, true)
+func (c *historyCluster) flipFirstBlock(object string) {
 	data, err := os.ReadFile(object)
 	c.check(err)
-	data[100] ^= 1 // in its first block
+	data[100] ^= 1
 	c.check(os.WriteFile(object, data, 0o600))
+}
+
+func TestADamagedObjectIsSavedFromTheBundlesOfANodeThatWasAway(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, true)
+	c.flipFirstBlock(object)
 	c.returnTwice(away, object)
 	c.wantNothingLost()
 }
 
-func TestANodeThatKeepsBundlesForADamagedObjectSaysSo(t *testing.T) {
-	c, away, object := lagBehindAnObject(t, true)
-	flipABit := func() {
-		data, err := os.ReadFile(object)
-		c.check(err)
-		data[100] ^= 1 // in its first block
-		c.check(os.WriteFile(object, data, 0o600))
-	}
-	flipABit()
-	c.start(away)
-	c.until("the status names the object", func() bool {
+// awaitObjectInStatus waits until some node has tried to read an object back.
+func (c *historyCluster) awaitObjectInStatus(object string) {
+	c.awaitReason(sets.ReadArchive, "set accept-loss", strings.TrimSuffix(strings.TrimPrefix(filepath.Base(object), "set1-"), ".run"))
+}
+
+func (c *historyCluster) awaitReason(words ...string) {
+	c.until(fmt.Sprintf("the status has %q", words), func() bool {
 		status, err := c.client.Admin().Status(c.ctx)
 		reasons := strings.Join(status.Reasons, "\n")
-		return err == nil && strings.Contains(reasons, sets.ReadArchive) && strings.Contains(reasons, "set accept-loss") &&
-			strings.Contains(reasons, strings.TrimSuffix(strings.TrimPrefix(filepath.Base(object), "set1-"), ".run"))
+		return err == nil && !slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(reasons, w) })
 	})
-	flipABit()
+}
+
+func TestANodeThatKeepsBundlesForADamagedObjectSaysSo(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, true)
+	c.flipFirstBlock(object)
+	c.start(away)
+	c.awaitObjectInStatus(object)
+	c.flipFirstBlock(object)
 	c.awaitHealth()
 	c.check(c.client.Admin().Erase(c.ctx))
+}
+
+func TestANodeThatWasAwayForLongFindsTheDamageInAnOldObject(t *testing.T) {
+	c, away, object := lagBehindAnObject(t, true)
+	c.archiveRuns(moreThanTheNewest, c.holders[:2])
+	c.flipFirstBlock(object)
+	c.start(away)
+	c.awaitObjectInStatus(object)
+	c.wantNothingLost()
+}
+
+// replaceBesideDamage puts a new node in the place of one that is away, whose object is damaged.
+func replaceBesideDamage(t *testing.T, onStorageNodes bool) (c *historyCluster, former *local.Node) {
+	c, former, object := lagBehindAnObject(t, onStorageNodes)
+	if !onStorageNodes {
+		c.dropBundles(c.holders[:2])
+	}
+	c.flipFirstBlock(object)
+	if onStorageNodes {
+		c.replaceDead(former)
+	} else {
+		c.addServer()
+		c.removeDead(former)
+	}
+	c.awaitObjectInStatus(object)
+	c.check(c.write(400)) // which seals some windows
+	return c, former
+}
+
+func TestADamagedObjectIsSavedFromANodeThatHasBeenReplaced(t *testing.T) {
+	for name, onStorageNodes := range map[string]bool{"server": false, "storage node": true} {
+		t.Run(name, func(t *testing.T) {
+			c, former := replaceBesideDamage(t, onStorageNodes)
+			if c.start(former); !onStorageNodes {
+				c.layout.Servers = c.holders // whose doors are read from
+			}
+			c.wantNothingLost()
+		})
+	}
+}
+
+// fullDisk reports no free space until it is given some.
+type fullDisk struct {
+	disk.FS
+	grown *atomic.Bool
+}
+
+func (d fullDisk) Free() (uint64, error) {
+	if d.grown.Load() {
+		return d.FS.Free()
+	}
+	return 0, nil
+}
+
+// startOnFullDisk returns what gives the disk more room.
+func (c *historyCluster) startOnFullDisk(n *local.Node) *atomic.Bool {
+	grown := new(atomic.Bool)
+	c.diskOf = func(n *local.Node) disk.FS { return fullDisk{disk.Dir(n.Dir), grown} }
+	c.start(n)
+	c.diskOf = nil
+	return grown
+}
+
+func TestAServerWithNoRoomKeepsTheLogThatHasTheLastCopy(t *testing.T) {
+	for name, needsSnapshot := range map[string]bool{"from an erasure": false, "from a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			c, away, object := lagBehindAnObject(t, false)
+			if needsSnapshot {
+				c.dropBundles(c.holders[:2])
+			}
+			c.check(os.Remove(object))
+			grown := c.startOnFullDisk(away)
+			c.awaitReason("server 3: has less than its reserve")
+			if !needsSnapshot {
+				c.dropBundles(c.holders[:2])
+			}
+			time.Sleep(2 * time.Second) // in which it would drop its log
+			grown.Store(true)
+			c.wantNothingLost()
+		})
+	}
+}
+
+func TestAServerWithNoRoomTakesASnapshotOnceItHasReadTheObject(t *testing.T) {
+	c, away, _ := lagBehindAnObject(t, false)
+	c.dropBundles(c.holders[:2])
+	c.startOnFullDisk(away)
+	c.stop(c.holders[0])
+	_, err := c.client.Admin().Trim(c.ctx, streamName(0), 1) // which needs its vote
+	c.check(err)
 }
 
 // dropBundles leaves some nodes no bundle of a sealed window, from which a lost object could be saved. Only an erasure is sure to do that.

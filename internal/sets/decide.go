@@ -94,6 +94,11 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 		}
 	}
 	steps.Copied = endingChanges(views, reports)
+	return UnlessEmpty(steps)
+}
+
+// UnlessEmpty returns nil if Decide's steps would do nothing.
+func UnlessEmpty(steps *pb.SetSteps) *pb.SetSteps {
 	if len(steps.Voters)+len(steps.Restarts)+len(steps.Sealed)+len(steps.Copied)+len(steps.Released) == 0 {
 		return nil
 	}

@@ -50,6 +50,9 @@ type Window struct {
 	Slack uint64
 }
 
+// MaxSlack bounds the slack of windows of the default size.
+const MaxSlack = 24
+
 // Oldest returns the lowest number that a bundle may be named with to count in the window. It never falls from one
 // window to the next, so a storage node may drop a bundle with a lower one, unless it has a verdict.
 func (w Window) Oldest() uint64 { return w.Number - min(w.Number, 1+w.Slack) }

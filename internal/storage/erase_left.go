@@ -85,7 +85,7 @@ func (s *set) checkMembersHold(state *pb.SetState) error {
 			theirs, _, err := s.ask(s.ctx, remote.Peer(m), &pb.ListRuns{After: catalog.Origin, Through: state.GetSealed()})
 			if err == nil && theirs.Runs.Reach(catalog.Origin) >= state.GetSealed() {
 				if whole = append(whole, heldBy{remote.Peer(m), theirs.Runs}); 2*len(whole) > len(members) {
-					return s.checkOtherCopies(whole)
+					return s.checkOtherCopies(state, whole)
 				}
 			}
 		}
@@ -100,12 +100,18 @@ type heldBy struct {
 }
 
 // checkOtherCopies fails unless this node has read a sound copy of all that its own runs cover, at a member or in the archive.
-// A listed run may be damaged on every member, and an index may have lost its object.
-func (s *set) checkOtherCopies(members []heldBy) (err error) {
-	for _, own := range s.catalog.Runs() {
-		if own.Archived || own.Events == 0 {
-			continue
+// A listed run may be damaged on every member, and an index may have lost its object. It also reads the objects that its bundles may belong to.
+func (s *set) checkOtherCopies(state *pb.SetState, members []heldBy) (err error) {
+	covered := slices.DeleteFunc(slices.Clone(s.catalog.Runs()), func(own catalog.Run) bool { return own.Archived || own.Events == 0 })
+	s.mu.Lock()
+	span := s.bundleSpan(state)
+	s.mu.Unlock()
+	for _, r := range members[0].runs {
+		if s.id != 0 && r.Archived && !span.excludes(r, members[0].runs) {
+			covered = append(covered, r)
 		}
+	}
+	for _, own := range covered {
 		for _, m := range members {
 			if err = s.readCopies(m.member, m.runs.Overlap(own.After, own.Through)); err == nil {
 				break

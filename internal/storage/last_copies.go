@@ -49,13 +49,8 @@ func (s *set) forgetWindows(count int) {
 // always do for set 0, since a majority of the servers' disks takes the log with it. It needs s.mu.
 func (s *set) keepLastCopies(peers []plan.Peer, short bool) {
 	var offers []catalog.Runs
-	for i := 0; len(s.lastCopies) > 0 && i < len(peers); i++ {
-		if s.id == 0 {
-			offers = append(offers, peers[i].Runs) // a ledger that is catching up cannot judge a run that ends past it
-		} else if short {
-			offered, _ := s.chain.Judge(peers[i].Runs)
-			offers = append(offers, offered)
-		}
+	if len(s.lastCopies) > 0 {
+		offers = s.offers(peers, short)
 	}
 	for i := range s.lastCopies {
 		c := &s.lastCopies[i]
@@ -67,6 +62,7 @@ func (s *set) keepLastCopies(peers []plan.Peer, short bool) {
 		named = append(named, c.named)
 	}
 	s.log.Spare(named)
+	s.noteReplaced()
 	maps.DeleteFunc(s.readBack, func(info run.Info, _ bool) bool {
 		return info.Through <= s.windows[0].After && !s.hasLastCopiesIn(info.Extent)
 	})

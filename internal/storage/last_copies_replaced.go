@@ -2,11 +2,13 @@ package storage
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -18,9 +20,8 @@ import (
 func (s *set) replacedThrough(after, through uint64, offers []catalog.Runs) uint64 {
 	for moved := true; moved && after < through; {
 		moved = false
-		for i, runs := range append([]catalog.Runs{s.runs()}, offers...) {
-			// A disk that is full would never have the room for an index.
-			if r, ok := runs.Next(after); ok && (s.replacesBundles(r) || i > 0 && s.starved.Load()) {
+		for _, runs := range append([]catalog.Runs{s.runs()}, offers...) {
+			if r, ok := runs.Next(after); ok && s.replacesBundles(r) {
 				after, moved = r.Through, true
 			}
 		}
@@ -30,38 +31,36 @@ func (s *set) replacedThrough(after, through uint64, offers []catalog.Runs) uint
 
 // replacesBundles is false for the index or the name of a run, which show no more than that the archive held its events once. It needs s.mu.
 func (s *set) replacesBundles(r catalog.Run) bool {
-	// A run does not say how many windows it has, but it has at least one.
-	return !r.Archived || r.Events == 0 || s.readBack[r.Info] || s.id != 0 && r.Through <= s.began.sealed && s.runsSince(r) >= s.began.windows
+	return !r.Archived || r.Events == 0 || s.readBack[r.Info] || s.id != 0 && s.began.excludes(r, s.runs())
 }
 
-// runsSince counts the runs between one and the ledger's beginning. It needs s.mu.
-func (s *set) runsSince(r catalog.Run) uint64 {
-	return uint64(len(s.runs().Overlap(r.Through, max(r.Through, s.began.sealed))))
+// offers returns the peers' runs that may replace bundles. A storage node waits for its own copies, unless it is short of space. It needs s.mu.
+func (s *set) offers(peers []plan.Peer, short bool) (offers []catalog.Runs) {
+	for _, peer := range peers {
+		if s.id == 0 {
+			offers = append(offers, peer.Runs) // a ledger that is catching up cannot judge a run that ends past it
+		} else if short {
+			offered, _ := s.chain.Judge(peer.Runs)
+			offers = append(offers, offered)
+		}
+	}
+	return offers
 }
 
-// began says how far back a node's bundles went when its ledger began.
-type began struct {
-	// They could count only after the cut sealed, or in so many windows before it.
-	sealed, windows uint64
+// presentOffers needs s.mu.
+func (s *set) presentOffers() []catalog.Runs {
+	return s.offers(s.watcher.peerViews(s.cfg.Clock.Now()), s.short.Load())
 }
 
-// beginLastCopies goes by the bundles' names, since none counts in an earlier window than it names. It needs s.mu.
+// beginLastCopies needs s.mu.
 func (s *set) beginLastCopies(state *pb.SetState) {
-	if s.began, s.readBack = (began{sealed: state.GetSealed()}), map[run.Info]bool{}; s.id == 0 {
-		return
+	if s.readBack = map[run.Info]bool{}; s.id != 0 {
+		s.began = s.bundleSpan(state)
+		s.lastCopies = []lastCopies{{after: catalog.Origin, through: state.GetSealed(), named: bundlelog.Windows{End: state.GetSealedWindows()}}}
 	}
-	earlier := bundlelog.Windows{End: state.GetSealedWindows()}
-	if old := s.log.Names(earlier); len(old) > 0 {
-		s.began.windows = earlier.End - old[0].Window
-	}
-	s.lastCopies = []lastCopies{{after: catalog.Origin, through: state.GetSealed(), named: earlier}}
 }
 
-const (
-	readBackEvery, readAgainAfter = 500 * time.Millisecond, 2 * time.Second
-	// A node that was away for long cannot tell which objects have its bundles' events. It reads so many whole, and opens the older ones.
-	readWhole = 32
-)
+const readBackEvery, readAgainAfter = 500 * time.Millisecond, 2 * time.Second
 
 // readObjectsBack lets archived runs replace bundles.
 func (s *set) readObjectsBack() {
@@ -69,10 +68,10 @@ func (s *set) readObjectsBack() {
 	clock.Every(s.ctx, s.cfg.Clock, readBackEvery, func() {
 		maps.DeleteFunc(failedAt, func(_ run.Info, at clock.Instant) bool { return s.cfg.Clock.Now().Sub(at) >= readAgainAfter })
 		for s.ctx.Err() == nil {
-			r, whole := s.nextToReadBack(failedAt)
+			r := s.nextToReadBack(failedAt)
 			if !r.Archived {
 				return
-			} else if s.archiver.ReadBack(s.ctx, r, whole) == nil {
+			} else if s.archiver.ReadBack(s.ctx, r) == nil {
 				s.noteReadBack(r.Info)
 			} else {
 				failedAt[r.Info] = s.cfg.Clock.Now()
@@ -81,18 +80,28 @@ func (s *set) readObjectsBack() {
 	})
 }
 
-func (s *set) nextToReadBack(failed map[run.Info]clock.Instant) (_ catalog.Run, whole bool) {
+// nextToReadBack goes by the peers' names only on a disk that is short of space, which may never have the room for an index.
+func (s *set) nextToReadBack(failed map[run.Info]clock.Instant) catalog.Run {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range s.lastCopies {
-		c := &s.lastCopies[i]
-		c.after = s.replacedThrough(c.after, c.through, nil)
-		r, ok := s.runs().Next(c.after)
-		if _, rests := failed[r.Info]; ok && r.Archived && !rests && c.after < c.through {
-			return r, s.runsSince(r) < readWhole
+	if len(s.lastCopies) == 0 && s.unsaved == (lastCopies{}) {
+		return catalog.Run{}
+	}
+	offers := s.presentOffers()
+	lists := []catalog.Runs{s.runs()}
+	if s.short.Load() {
+		lists = append(lists, offers...)
+	}
+	for _, c := range append(slices.Clip(s.lastCopies), s.unsaved) {
+		after := s.replacedThrough(c.after, c.through, offers)
+		for _, runs := range lists {
+			r, ok := runs.Next(after)
+			if _, rests := failed[r.Info]; ok && r.Archived && !rests && after < c.through {
+				return r
+			}
 		}
 	}
-	return catalog.Run{}, false
+	return catalog.Run{}
 }
 
 func (s *set) noteReadBack(info run.Info) {

@@ -34,7 +34,9 @@ type ledger struct {
 	// lastCopies are in order, and lie before the windows. Set 0's are the state's kept windows instead, through the cut keptThrough.
 	lastCopies  []lastCopies
 	keptThrough uint64
-	began       began
+	began       bundleSpan
+	// unsaved is a later stretch of the Raft log, which is to go though the disk has no room to save it.
+	unsaved lastCopies
 	// readBack has the archived runs among those stretches and the windows whose objects this node has read.
 	readBack map[run.Info]bool
 	notes    *notes

@@ -26,6 +26,7 @@ const (
 	abandoning
 	copying
 	finding
+	rescuing
 	refilling
 	repairing
 	fetching
@@ -43,7 +44,7 @@ var activityNames = [activities]string{
 	logging: sets.StoreBundles, indexing: sets.ReadHistory, sealing: sets.SealHistory, abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
 	fetching: sets.ReadArchive, archiving: sets.WriteArchive, droppingLog: "free its bundle log", merging: "merge runs",
-	following: "follow the cluster's log", mergingRuns: "merge runs further",
+	following: "follow the cluster's log", rescuing: "shorten its Raft log", mergingRuns: "merge runs further",
 	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }
 

@@ -59,6 +59,9 @@ const (
 
 	// This call came with version 7.
 	typeCheckUnindexed // takes a set and a run's name, and fails if the node has more of it than an empty file. It gives a byte if it has that
+
+	// This call came with version 8.
+	typeReadBack // takes a set and two indexes, and gives an index
 )
 
 // Frames of the Ledger service.

@@ -20,15 +20,31 @@ const rescueBatch = 4 << 20
 func (n *Node) Rescue(ctx context.Context, unsealed []*pb.Verdict, kept []*pb.NotedWindow) error {
 	err := n.rescue(ctx, unsealed)
 	if s, closed := n.set(0); closed == nil {
-		for _, w := range kept {
-			s.mu.Lock()
-			lacks := s.replacedThrough(w.GetAfter(), cutOf(w), nil) < cutOf(w)
-			s.mu.Unlock()
-			if err == nil && lacks {
-				err = s.rescueSealed(ctx, w)
-			}
+		for i := 0; i < len(kept) && err == nil; i++ {
+			err = s.rescueBeforeSnapshot(ctx, kept[i])
 		}
 	}
+	return err
+}
+
+// rescueBeforeSnapshot goes by the peers only if it must. After a failure the snapshot comes again, and the object may have been read by then.
+func (s *set) rescueBeforeSnapshot(ctx context.Context, w *pb.NotedWindow) error {
+	after, cut := w.GetAfter(), cutOf(w)
+	s.mu.Lock()
+	seenTo := cut <= s.keptThrough && s.lastCopiesThrough(cut) < 0 || s.replacedThrough(after, cut, nil) >= cut
+	s.mu.Unlock()
+	if seenTo {
+		return nil
+	}
+	err := s.rescueSealed(ctx, w)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !errors.Is(err, errNoRoomToRescue) {
+		return err
+	} else if s.replacedThrough(after, cut, s.presentOffers()) >= cut {
+		return nil
+	}
+	s.unsaved = lastCopies{after: after, through: cut}
 	return err
 }
 
@@ -44,6 +60,7 @@ func (n *Node) KeepLastCopies(ctx context.Context, sealed uint64, kept []*pb.Not
 	unsaved, ok := s.takeKept(sealed, kept)
 	for _, w := range unsaved {
 		if err := s.rescueSealed(ctx, w); err != nil {
+			_ = s.problems.report(rescuing, err)
 			return false
 		}
 		hasAny := slices.ContainsFunc(w.Verdicts, func(v *pb.Verdict) bool { written, _ := s.log.Has(nameOf(v), v.GetSum()); return written })
@@ -55,6 +72,7 @@ func (n *Node) KeepLastCopies(ctx context.Context, sealed uint64, kept []*pb.Not
 		}
 		s.mu.Unlock()
 	}
+	_ = s.problems.report(rescuing, nil)
 	return ok
 }
 
@@ -76,7 +94,9 @@ func (s *set) takeKept(sealed uint64, kept []*pb.NotedWindow) (unsaved []*pb.Not
 	if s.keptThrough < sealed || len(list) != len(s.lastCopies) {
 		s.toPlan.Ring()
 	}
-	s.lastCopies, s.keptThrough = list, sealed
+	if s.lastCopies, s.keptThrough = list, sealed; s.unsaved.through <= sealed {
+		s.unsaved = lastCopies{}
+	}
 	s.keepLastCopies(s.watcher.peerViews(s.cfg.Clock.Now()), false)
 	for _, w := range kept {
 		if i := s.lastCopiesThrough(cutOf(w)); i >= 0 && !s.lastCopies[i].rescued {
@@ -91,11 +111,16 @@ func (s *set) lastCopiesThrough(cut uint64) int {
 	return slices.IndexFunc(s.lastCopies, func(c lastCopies) bool { return c.through == cut })
 }
 
-// rescueSealed leaves the reserve alone. A server whose log could not go on would never learn of the trims that free its disk.
+var errNoRoomToRescue = errors.New("it may have the last copy of some events, and no room to save them elsewhere: add space, or repair the archive")
+
+// rescueSealed leaves the log its room. If it fails, the log must stay until a peer offers the run or its object has been read, even if the disk fills.
 func (s *set) rescueSealed(ctx context.Context, w *pb.NotedWindow) error {
-	if !s.hasRoom(int64(w.GetWeight()) + Reserve) {
-		s.problems.logger.Warn("the disk has no room to keep a sealed window until its run is here", "cut", cutOf(w))
-		return nil
+	onlyInLog := func(v *pb.Verdict) bool {
+		written, _ := s.log.Has(nameOf(v), v.GetSum())
+		return !written && nameOf(v).Logged() != 0 && s.cfg.RaftLog.HasEntry(nameOf(v).Logged())
+	}
+	if !s.hasRoom(int64(w.GetWeight())+logRoom) && slices.ContainsFunc(w.Verdicts, onlyInLog) {
+		return errNoRoomToRescue
 	}
 	return s.node.rescue(ctx, w.Verdicts)
 }

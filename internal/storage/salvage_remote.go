@@ -134,6 +134,16 @@ func (r *Remote) TakeCopies(ctx context.Context, id wire.SetID, from *pb.Member)
 	return took, err
 }
 
+// ReadBack implements Salvager.
+func (r *Remote) ReadBack(ctx context.Context, id wire.SetID, after, through uint64) (end uint64, _ error) {
+	err := r.do(ctx, rpc.Call{Type: typeReadBack, Request: varint.Append(nil, uint64(id), after, through), Result: func(b []byte) error {
+		result := varint.Reader{Rest: b}
+		end = result.Next()
+		return garbledUnless(!result.Bad)
+	}})
+	return end, err
+}
+
 // SurveyBundles implements Salvager.
 func (r *Remote) SurveyBundles(ctx context.Context, id wire.SetID, verdicts []*pb.Verdict, yield func(salvage.Holding)) (err error) {
 	for len(verdicts) > 0 && err == nil {

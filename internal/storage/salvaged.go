@@ -26,6 +26,8 @@ type Salvager interface {
 	StandIn(ctx context.Context, set wire.SetID, lost salvage.Holding) error
 	SurveyVerdicts(ctx context.Context, set wire.SetID, yield func(*pb.NotedWindow)) error
 	TakeCopies(ctx context.Context, set wire.SetID, from *pb.Member) (took bool, _ error)
+	// ReadBack fails unless the node has whole runs of a stretch of the log, or now reads their objects whole. It returns where the last of them ends.
+	ReadBack(ctx context.Context, set wire.SetID, after, through uint64) (end uint64, _ error)
 }
 
 // Survey implements Salvager.
@@ -101,6 +103,25 @@ func (n *Node) TakeCopies(ctx context.Context, id wire.SetID, from *pb.Member) (
 		return err
 	})
 	return took, err
+}
+
+// ReadBack implements Salvager.
+func (n *Node) ReadBack(ctx context.Context, id wire.SetID, after, through uint64) (uint64, error) {
+	err := local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
+		for after < through {
+			r, ok := s.runs().Next(after)
+			if !ok {
+				return errMissing(after + 1)
+			} else if r.Archived && r.Events > 0 {
+				if err := s.archiver.ReadBack(ctx, r); err != nil {
+					return err
+				}
+			}
+			after = r.Through
+		}
+		return nil
+	})
+	return after, err
 }
 
 // salvagedSet is what a set shows to package salvage. It implements salvage.Set.

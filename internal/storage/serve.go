@@ -62,6 +62,11 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart || t == typeSurveyVerdicts || t == typeTakeCopies || t == typeSurveyAbandoned {
 		return nil, n.serveSalvage(ctx, c, t, request)
 	}
+	if t == typeReadBack {
+		r := varint.Reader{Rest: request}
+		through, err := n.ReadBack(ctx, wire.SetID(r.Next()), r.Next(), r.Next())
+		return varint.Append(nil, through), err
+	}
 	if t == typeListAbandoned {
 		return n.serveListAbandoned(request)
 	}

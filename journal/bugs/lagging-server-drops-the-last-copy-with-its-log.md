@@ -40,10 +40,10 @@ that replaces one, and no peer offers a whole one, it first copies the entries t
 The state and its snapshots have the verdicts of one or two more windows of set 0, and of about 16 while a server is away. The log is cut up to a beat later.
 A node that has bundles of an archived run reads that object once, and an erasure waits for that. If the object is lost, the erasure waits for `set accept-loss`.
 
-Four cases are not covered. A node that is replaced before the loss is accepted leaves with its bundles, and the state lets their verdicts go, so the command can only refuse.
-Holding the replacement up was tried, and stopped it for every restarted node, which cannot tell whether its old bundles matter.
-A server with no room beyond its reserve lets the entries go, with a warning, since its log must go on. A storage node that restarts
-reads only the 32 newest objects whole, and only opens older ones, so it can miss a damaged block in those. Windows of set 0 that were sealed before `upgrade finish` have no verdicts.
+This fix left three cases, which have since been fixed: [a node that is replaced](replaced-node-leaves-with-the-last-copy.md), [a server with no room](full-server-drops-the-last-copy-with-its-log.md), and [damage in an old object](returning-node-misses-damage-in-an-old-object.md).
+
+Windows of set 0 that were sealed before `upgrade finish` have no verdicts, and no release can change that. At version 7 every server must apply the log as 0.7.0 does, which forgets them at the seal, so a snapshot has none.
+That matters only to a server that lacked the window's run, since one that has it keeps it until it has read the object.
 
 ## Test
 

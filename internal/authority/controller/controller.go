@@ -100,6 +100,7 @@ type Controller struct {
 	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
 	keepTrimmed atomic.Int32
 	keeper      archiveKeeper
+	readBacks   [sets.Max]readBack
 	retention   *retention // nil unless this server leads and there are rules; belongs to updateSweeps
 	overdue     overdue
 	trials      chan struct{}

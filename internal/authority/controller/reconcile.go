@@ -80,7 +80,8 @@ func (c *Controller) reconcile(s *RaftView) {
 	if found.isNewsAfter(c.health.Swap(found)) {
 		c.server.Announce()
 	}
-	if steps := sets.DecideErasure(sets.Decide(views, c.holdersOf(s, views, reports), reports), erasure, views, s.Members, reports); steps != nil {
+	steps := c.spareLeftCopies(s, views, sets.Decide(views, c.holdersOf(s, views, reports), reports))
+	if steps = sets.DecideErasure(steps, erasure, views, s.Members, reports); steps != nil {
 		steps.WindowBytes = uint64(c.cfg.WindowBytes)
 		_ = c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}}) // or else the next round does
 	}

@@ -1,6 +1,10 @@
 package state
 
-import "time"
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sets"
+)
 
 // A bundle counts in the window that it is named for, or in the next. A busy set may fill both before a slow door's
 // bundle arrives. Its windows then get slack, so that the door's next bundle counts, and its nodes keep their bundle
@@ -8,6 +12,8 @@ import "time"
 
 // slackLasts is how long a set keeps its slack after a bundle last needed any. It is part of the log's format.
 const slackLasts = 30 * time.Second
+
+const _ = uint(sets.MaxSlack - unsealedWindows)
 
 // noteAge takes the window in the name of a bundle that has arrived.
 func (m *Machine) noteAge(l *ledger, named uint64) {

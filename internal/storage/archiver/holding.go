@@ -93,13 +93,9 @@ func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
 	return nil
 }
 
-// ReadBack is Verify, or only Find, for the object of one of the node's archived runs. A fault of that object goes into the status.
-func (ar *Archiver) ReadBack(ctx context.Context, r catalog.Run, whole bool) error {
-	read := ar.Find
-	if whole {
-		read = ar.verify
-	}
-	err := read(ctx, r.Info)
+// ReadBack is Verify for an archived run. If that is one of the node's, a fault of its object goes into the status.
+func (ar *Archiver) ReadBack(ctx context.Context, r catalog.Run) error {
+	err := ar.verify(ctx, r.Info)
 	failed, ok := errors.AsType[*run.Error](err)
 	if ok && (failed.InBlock || IsDamage(err) || errors.Is(err, fs.ErrNotExist)) && ctx.Err() == nil && ar.cfg.Catalog.Has(r) {
 		ar.NoteUnread(r, failed)
