@@ -14,14 +14,32 @@ The items and the cursor are lost with the log, but freed bytes do not come back
 
 ## Fix
 
-**It is open, and no fix covers images of any age.** Take an image at any moment at which an event is unhandled. Whenever retention frees that event, a recovery from this image afterward needs it.
-So the event must never be freed, or its handling must survive the recovery. We weighed these, and built none:
+The missing rule is that **an event is not freed while a recovery could undo its handling.** No node can keep that rule, so this stays open.
 
-| Option | Why not |
+- A node cannot know which images exist. One may have been taken while the event was unhandled, and may be put back at any later time. So the rule forbids freeing for good, unless the handling outlasts the servers' going back.
+- The handling cannot outlast that. A group's position, and the items and cursor of a block in set 0, are only on the servers. They are among the appends after the fork, which [the assumptions](../../docs/reference/guarantees.md#operators) give up.
+  To copy all of them elsewhere before anything is freed is to take a backup, and a backup already has the events.
+- An erasure promises that trimmed bytes are on no disk, so it contradicts the rule outright.
+
+The trial now moves the block to the servers, and searches every data folder before the recovery begins. No file has the events or the cursor, so no recovery could do better.
+
+We built what comes nearest, in [a patch](../patches/free-trims-late.diff): the nodes free a trim that has waited for readers only after a delay, which was 30 s for the trial.
+
+| Trial with that patch | Outcome |
 | --- | --- |
-| Take the items and the cursor from the storage nodes' lost bundles | They are past the fork, where numbers and tokens are given out again. A group's saves are only in the lost log |
-| Count the limit from when an event was handled | It covers only images younger than the limit, as a longer limit does today, and the trial would still fail. After an outage it would keep the disks full for another whole limit |
-| Wait a fixed time before freeing | That only moves the age of the image at which events are lost |
+| The servers go back 20 s after the trim | The inbox has all 100 events |
+| They go back once the delay has passed | All 100 are lost, as without it |
+| They go back at once, after an erasure | All 100 are lost |
+
+So a delay of D protects images up to the age D, for D's worth of disk. An age limit that is longer by D does the same today, except after a backlog. A useful D would be hours or days, and would keep the disks full for that long after a reader's outage, which is
+when they are fullest. We left it out.
+
+| Other option | Why not |
+| --- | --- |
+| Take the items and the cursor from the storage nodes' lost bundles | They are past the fork, where numbers and tokens are given out again. It does nothing for a block in set 0 or a group |
+| Count the limit from when an event was handled | It is the delay again, with the limit as its length |
+| Move the cursor on with the trim | The reader would skip in silence the events whose items are lost |
+| Do not commit the trim again while some node still has the events | A run does not say whether a rule or an operator has trimmed them, and events that an operator deleted must not come back |
 
 ## Cost
 
