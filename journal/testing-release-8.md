@@ -53,6 +53,9 @@ The fixes for these finds were checked by their scripts, and only that for 0.5.0
 | When an earlier backup undoes a trim, readers that began after the trim stay without those events | It shows, and is no fault: such a position is past the events, which it never had a claim to. The steps of a restore now say so |
 | A leader of 0.7.0 beside nodes of 0.7.1 does not check the snapshots at `upgrade finish` | True by reading, and not tried. Both programs are released, and 0.8.0 does not serve at version 6, so the changelog says that all servers need 0.7.1 |
 | A partition that hides the new server lets `member replace` pass its check of the zones | True by reading, and left. A server that has yet to start looks the same, the manual says that it counts as a zone of its own, and the status names the zone later. It costs no event |
+| After a mere restart, `set accept-loss` left a gap for a damaged block, and a node set a file aside | Reproduced, and no fault. The gap comes without the restart too: all three nodes had read the object whole and given up their bundles before it was damaged. A restart found those bundles again in a file that was kept for reuse, and took them for last copies. In two runs that file also had their verdicts, which saved the event by chance. A node now [remembers what it has given up](bugs/returning-node-misses-damage-in-an-old-object.md), so a restart changes nothing |
+| Nodes logged that a bundle was missing and no peer gave a copy, which passed by itself | By reading, no fault. Both runs had peers that free a window's bundles as soon as it is sealed, for a full disk or an erasure. A node that lags can ask for one before it hears of the seal, and then copies the run. Their checkers found every event |
+| A mount point that 0.7 has marked passes for backups once its stray backup is deleted | True by reading. It then has the same files as the right folder of a timer whose backups are moved away, so only [`/etc/fstab`](bugs/backup-under-an-unmounted-share-succeeds.md) can tell them apart |
 
 ## Leads that nobody has followed
 
@@ -60,7 +63,6 @@ All come from reading, unless they say otherwise.
 
 - A node whose clock has stepped past its peers' certificates, but not past its own, may not rejoin after a partition.
 - A server that has moved refuses to start if its record's path is no longer a mount point.
-- A sound-looking mount point that 0.7 has marked passes for backups once its stray backup is deleted.
 - The searches of `comparesave.go` and `kept.go` still go into the archive.
 - If its only door is full, a Python worker keeps its shard and stores nothing, and a TypeScript consumer gets no page (seen once).
 - TypeScript workers of both releases sometimes lose leases of 2 to 5 s after an outage of the network (seen).
@@ -69,7 +71,6 @@ All come from reading, unless they say otherwise.
 - A wrong step of the clocks from before `upgrade finish` counts at once at the finish.
 - `clock.WithTimeout` counts on a clock that can freeze for most of its callers.
 - An erasure may wait for a damaged object that was never committed and that nothing supersedes.
-- Under faults, nodes logged that a bundle, a run or an object was missing, which passed by itself (seen, and not traced).
-- After a mere restart, `set accept-loss` left a gap for a damaged block, and a storage node set a file aside that may have had those events without verdicts (seen once).
+- Under faults, nodes logged that a run or an object was missing, which passed by itself (seen, and not traced).
 - A group of 1,024 shares read the archive in 52 s, against 45 s on 0.7.0 (seen, on shared cores).
 - Nothing spreads a group's feeds between followers, so all of them can end up at one that is busy (seen once).
