@@ -165,10 +165,17 @@ func TestADeadNodeIsReplacedWhileTheArchiveIsDown(t *testing.T) {
 
 func TestALossIsRefusedWithoutTheNodeThatWasReplacedWhileTheArchiveWasDown(t *testing.T) {
 	c, address, store := startWithAttachedArchive(t, true)
+	var object string
+	c.until("no node has more of some run than its index", func() bool { // they are not archived in order
+		return slices.ContainsFunc(c.files(c.holders[0], "*.index"), func(name string) bool {
+			name = filepath.Base(name)
+			object = "set1-" + strings.TrimSuffix(name, "index") + "run"
+			return !strings.Contains(name, "-0e-") && !slices.ContainsFunc(c.holders, func(n *local.Node) bool { return len(c.files(n, name)) == 0 })
+		})
+	})
+	c.dropBundles(c.holders)
 	dead := c.replaceDeadInOutage(store)
-	c.check(os.Remove(c.objectsAt(address)[slices.IndexFunc(c.objectsAt(address), func(name string) bool {
-		return strings.HasPrefix(filepath.Base(name), "set1-") && !strings.Contains(name, "-0e-")
-	})]))
+	c.check(os.Remove(filepath.Join(address, "test", object)))
 	store.off.Store(false)
 	c.wantLossRefusedFor(dead)
 }
