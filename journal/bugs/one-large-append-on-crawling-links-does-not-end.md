@@ -35,7 +35,10 @@ The trial's control, at 2 Mbit/s, is unsteady too. With ten run at once, it took
 over 170 s in one separate run. Those two fixes do not cure the fault at 1 Mbit/s.
 
 Three runs during the work on 0.8.0 reached terms 7, 13 and 14 in 170 s, and the servers sent 58 or 59 MB in each. Of the 17 times that a leader stepped down, 13 were for lack of a majority's answers, and 4 for the rule on crawling links.
-So the heartbeats that are crowded out still matter most. No fifth attempt was built. It would change both how every entry is sent and the order in which a door sends its bundles again.
+So the heartbeats that are crowded out still matter most.
+
+A fifth attempt guessed that the sixteen stripes were what flooded the link, and kept each bulk connection on one. That was wrong: none of five runs ended in 170 s, 3 to 9 leaders stepped down, and the servers sent 51 to 63 MB.
+A whole fix would change both how every entry is sent and the order in which a door sends its bundles again, and was not built.
 
 ## Cost
 
