@@ -147,12 +147,12 @@ func replaceBesideDamage(t *testing.T, onStorageNodes bool) (c *historyCluster, 
 	}
 	c.flipFirstBlock(object)
 	if onStorageNodes {
-		c.replaceDead(former)
+		c.beginReplacing(former)
 	} else {
 		c.addServer()
 		c.removeDead(former)
 	}
-	c.awaitObjectInStatus(object)
+	c.awaitObjectInStatus(object) // which a member reads once the node has left
 	c.check(c.write(400)) // which seals some windows
 	return c, former
 }

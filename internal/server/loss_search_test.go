@@ -209,13 +209,17 @@ func TestAnErasureWaitsForACopyAtTheArchivesAddress(t *testing.T) {
 
 // replaceDead has a node that is stopped replaced.
 func (c *historyCluster) replaceDead(dead *local.Node) {
+	c.beginReplacing(dead)
+	c.awaitHealth()
+}
+
+func (c *historyCluster) beginReplacing(dead *local.Node) {
 	fresh, err := c.layout.AddStorage()
 	c.check(err)
 	c.start(fresh)
 	_, err = c.client.Admin().ReplaceStorageNode(c.ctx, dead.ID, driftproof.StorageNode{ID: fresh.ID, PeerAddr: fresh.Peer})
 	c.check(err)
 	c.holders = append(slices.DeleteFunc(slices.Clone(c.holders), func(n *local.Node) bool { return n == dead || n == fresh }), fresh)
-	c.awaitHealth()
 }
 
 // loseDisksBut empties the disks of the set's members, and starts a former one.
