@@ -33,7 +33,7 @@ That covers a consumer which was stopped for the seek. One that ran on has overw
 We first held that nothing then tells of the seek, and set out to prove it by two histories with the same snapshot. But the state has two facts that we had overlooked. A group's time of creation, beside the time at which version 7 began,
 says whether it is older. And the stamps name every seek, until they are forgotten in bulk, which they also record. They do not say where a seek went.
 
-The missing rule is that **a seek that cannot be ruled out counts as a move.** At `upgrade finish`, a group from before version 7 counts as moved unless its stamps show no seek, or all its shares are at their beginning.
+The missing rule is that **a seek that cannot be ruled out counts as a move.** At `upgrade finish`, and at the restore of an older backup, which an independent test found missing at first, a group from before version 7 counts as moved unless its stamps show no seek, or all its shares are at their beginning.
 So such a group may now refuse an empty position that 0.7.0 rightly took: if its only seek went to the start, or if the stamps were forgotten, as after a recovery. `group seek --start` ends that. Younger groups are not affected.
 
 | Option | Why not |

@@ -85,9 +85,13 @@ func TestAGroupThatMayHaveBeenMovedBeforeVersion7RefusesAnEmptyPosition(t *testi
 			r.m.stamps = stampBook{issued: r.m.stamps.issued, forgotten: r.m.stamps.issued}
 		}
 		r.m = reload(t, snapshotOf(r.m))
+		restored := reload(t, snapshotOf(r.m))
+		restored.BeginAt(version.V8)
 		r.must(&pb.ClusterVersion{Version: version.V8})
-		if err := r.m.CheckEmptyPosition("g", 0); (err != nil) != c.refused {
-			t.Errorf("%s: an empty position gives %v", name, err)
+		for how, m := range map[string]*Machine{"an upgrade": r.m, "a restore": restored} {
+			if err := m.CheckEmptyPosition("g", 0); (err != nil) != c.refused {
+				t.Errorf("%s: after %s, an empty position gives %v", name, how, err)
+			}
 		}
 		if r.do(r.stamped(toStart)); r.m.CheckEmptyPosition("g", 0) != nil {
 			t.Errorf("%s: a seek to the start has not ended the refusal", name)

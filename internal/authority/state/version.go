@@ -12,10 +12,16 @@ func (m *Machine) Version() uint8 { return m.version }
 
 // BeginAt gives the first state of a new or restored cluster its version, so that its log has no entry under earlier rules.
 func (m *Machine) BeginAt(v uint8) {
+	m.beginRules(v)
+	m.version = max(m.version, v)
+}
+
+// beginRules readies the state for the rules of a later version.
+func (m *Machine) beginRules(v uint8) {
 	m.doubtUnsummed(v)
 	m.beginWaiting(v)
+	m.doubtEarlyGroups(v)
 	m.beginListing(v)
-	m.version = max(m.version, v)
 }
 
 // parse reads an entry and its commands. A malformed one has neither a kind nor commands. The error is for one
@@ -33,10 +39,7 @@ func (m *Machine) parse(entry []byte) (wire.Entry, []*pb.Request, error) {
 func (m *Machine) setVersion(to *pb.ClusterVersion) {
 	if v := wire.ClusterVersion(to.GetVersion()); v > m.version {
 		m.beginNotingFormer(v)
-		m.doubtUnsummed(v)
-		m.beginWaiting(v)
-		m.doubtEarlyGroups(v)
-		m.beginListing(v)
+		m.beginRules(v)
 		m.version, m.out.Raised = v, to
 	}
 }
