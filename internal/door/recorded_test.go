@@ -107,18 +107,19 @@ func stepsToRecord() (steps []string) {
 	return steps
 }
 
-// ownPausesToRecord has a sender's way fill and clear. Each step is when an append was sent and answered, how long the door
+// ownPausesToRecord has a sender's way fill, clear and grow. Each step is when an append was sent and answered, how long the door
 // held it, the credit, and the pause that the sender then keeps. Times are in µs.
 func ownPausesToRecord() (steps [][]int64) {
 	var s pacing.Sender
-	var longest time.Duration
+	var distance, longest time.Duration
 	now, random := clock.Instant(time.Hour), rand.New(rand.NewPCG(1, 2))
 	upTo := func(d time.Duration) time.Duration {
 		return time.Duration(1+random.Int64N(d.Microseconds())) * time.Microsecond
 	}
 	for step := range 300 {
 		if step%15 == 0 {
-			longest = []time.Duration{5, 90, 15, 400}[step/15%4] * time.Millisecond
+			longest = []time.Duration{5, 90, 15, 400, 90, 90, 90, 90, 5, 400}[step/15%10] * time.Millisecond
+			distance = []time.Duration{30, 30, 30, 30, 30, 30, 30, 30, 250, 250}[step/15%10] * time.Millisecond
 		}
 		held, credit := upTo(300*time.Millisecond), 4096
 		switch random.IntN(60) {
@@ -132,7 +133,7 @@ func ownPausesToRecord() (steps [][]int64) {
 		sentAt := now
 		s.MaySend(now)
 		s.Sent(100, now)
-		now = now.Add(held + 30*time.Millisecond + upTo(longest))
+		now = now.Add(held + distance + upTo(longest))
 		s.Granted(wire.Credit{Bytes: credit}, now)
 		s.Held(held)
 		s.Answered(now.Sub(sentAt), now)

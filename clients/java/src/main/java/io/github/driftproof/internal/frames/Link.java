@@ -11,14 +11,14 @@ final class Link {
 
   private static final double LONGEST_PAUSE = 0.5;
 
-  /** A queue with no loss widens the pause only to so many times its length. */
-  private static final int GAIN = 4;
-
   /** Each trip in a row with no queue takes one more such part of its time off the pause. */
   private static final int NARROWING = 24;
 
-  /** The distance may grow by one such part of the time that passes. */
-  private static final int CREEP = 1000;
+  /** A delay that outlasts so long a time of pausing, with no loss, belongs to the route. */
+  private static final double TRIAL = 2 * Flow.HORIZON;
+
+  /** In so many trials after one with a loss, only a steady delay does. */
+  private static final int DOUBTED_TRIALS = 6;
 
   /** A sender with so much credit has large packets, which TCP slows. */
   private static final int HOT = 256 << 10;
@@ -28,6 +28,13 @@ final class Link {
   private double distance = Double.POSITIVE_INFINITY;
   private double judgedAt = Double.NEGATIVE_INFINITY;
   private int clear;
+  private double jitter;
+  private int doubts;
+
+  // The present trial's length, and its trips.
+  private double tried;
+  private double least = Double.POSITIVE_INFINITY;
+  private double most;
 
   /**
    * Returns an answer's credit with the longer of the two pauses. Only a crowd's door says how long
@@ -50,23 +57,53 @@ final class Link {
 
   private void judge(double trip, double now) {
     double passed = Math.min(now - judgedAt, Flow.HORIZON);
-    distance = Math.min(distance + passed / CREEP, trip);
-    double queued = trip - distance;
+    distance = Math.min(distance, trip);
+    tried += passed;
+    least = Math.min(least, trip);
+    most = Math.max(most, trip);
+    if (tried >= TRIAL && trip - distance - jitter >= Flow.SHORT_QUEUE) {
+      endTrial();
+    }
+    double queued = trip - distance - jitter;
     double excess = Math.min(queued, lastQueued) - Flow.SHORT_QUEUE;
     if (queued >= TIMEOUT) {
       widen(2 * Math.max(pause, Flow.SHORT_QUEUE));
     } else if (excess > 0) {
-      widen(Math.min(pause + excess, GAIN * excess));
+      widen(pause + excess);
     } else if (queued < Flow.SHORT_QUEUE) {
       clear = Math.min(clear + 1, NARROWING);
       pause = Math.max(pause - passed * clear / NARROWING, 0);
+    }
+    if (pause == 0 && queued < Flow.SHORT_QUEUE) {
+      beginTrial();
     }
     lastQueued = queued;
     judgedAt = now;
   }
 
+  private void endTrial() {
+    if (most - least < (doubts > 0 ? Flow.SHORT_QUEUE : TIMEOUT)) {
+      distance = least;
+      jitter = Math.max(jitter, most - least);
+      pause = 0;
+      doubts = 0;
+    } else if (doubts > 0) {
+      doubts--;
+    } else {
+      jitter = 0;
+      doubts = DOUBTED_TRIALS;
+    }
+    beginTrial();
+  }
+
+  private void beginTrial() {
+    tried = 0;
+    least = Double.POSITIVE_INFINITY;
+    most = 0;
+  }
+
   private void widen(double to) {
-    pause = Math.min(Math.max(pause, to), LONGEST_PAUSE);
+    pause = Math.min(to, LONGEST_PAUSE);
     clear = 0;
   }
 }
