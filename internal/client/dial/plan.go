@@ -70,6 +70,7 @@ type Step struct {
 	Urgent bool
 
 	standby bool // the connection is meant to stay idle
+	timing  bool // only its round trip is wanted
 }
 
 // A planner decides which door a client dials, and when. It is pure.
@@ -96,6 +97,8 @@ type planner struct {
 	shookAt   clock.Instant // when the latest urgent handshake began
 	// pace bounds both pauses so that a round fits into half of an expiring lease.
 	pace time.Duration
+	// retimeAt is when a door that seems far is next timed, or 0.
+	retimeAt clock.Instant
 }
 
 type goal uint8
@@ -171,7 +174,7 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 		}
 	default:
 		p.goal = content
-		return Step{Wait: p.nextChange(now)}
+		return p.retime(ranked, at, s, now)
 	}
 	if step.Dial != "" {
 		wait = max(wait, p.nextDial.Sub(now), s.DialIn)
@@ -315,7 +318,7 @@ func (p *planner) connected(step Step, trip time.Duration, now clock.Instant) bo
 	guessed, before := !step.Urgent && p.history[step.Dial].trip == 0, place()
 	p.timed(step.Dial, trip)
 	// When a partition ends, all doors take their connections at once, and a handshake with one is enough.
-	if guessed && place() > before || step.Urgent && (p.rounds == 0 || p.backoffLeft(0, now) > 0) {
+	if step.timing || guessed && place() > before || step.Urgent && (p.rounds == 0 || p.backoffLeft(0, now) > 0) {
 		return false
 	}
 	if p.greeting[step.Dial]++; step.Urgent {

@@ -64,6 +64,7 @@ type directory struct {
 type history struct {
 	name      string        // the address under which the cluster lists it
 	trip      time.Duration // or 0
+	retimed   int           // how often, since it seemed far
 	ejection  time.Duration // the length of the latest
 	ejectedTo clock.Instant
 	fullTo    clock.Instant // until when it is not asked again to keep a standby, or 0
@@ -99,7 +100,7 @@ func (d *directory) learn(w *pb.Welcome, now clock.Instant) {
 		case len(d.history) > keptDoors:
 			delete(d.history, addr)
 		default:
-			d.history[addr] = history{trip: h.trip}
+			d.history[addr] = history{trip: h.trip, retimed: h.retimed}
 		}
 	}
 	d.listed, d.servers = listed, w.Servers

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,36 @@ func TestClientsOfOneAddressSpreadOverTheGateways(t *testing.T) {
 	if at["s0:1"] > 0 || min(at["g0:1"], at["g1:1"], at["g2:1"]) < 50 {
 		t.Fatalf("the clients are at %v", at)
 	}
+}
+
+// While a fleet starts, most doors take longer to answer than their distance explains.
+func TestAFleetWithNoZoneSpreadsEvenlyThoughItsFirstRoundTripsMetQueues(t *testing.T) {
+	const clients, gateways = 800, 4
+	at := map[string]int{}
+	repeat(t, clients, gateways, 1, func(c *cluster) {
+		c.change(func(d *door) { d.trip = 2 * time.Millisecond }, c.all()...)
+		c.change(func(d *door) { d.trip = 9 * time.Millisecond }, c.gateways[1:]...)
+		c.connect()
+		time.Sleep(10 * time.Second)
+		c.change(func(d *door) { d.trip = 2 * time.Millisecond }, c.all()...)
+		time.Sleep(time.Minute)
+		at[c.door()]++
+	})
+	if slices.Max(slices.Collect(maps.Values(at))) > clients/gateways*13/10 {
+		t.Fatalf("the clients are at %v", at)
+	}
+}
+
+func TestADoorThatIsReallyFarIsTimedOnlyAFewTimes(t *testing.T) {
+	repeat(t, 20, 3, 1, func(c *cluster) {
+		c.change(func(d *door) { d.trip = 3 * time.Millisecond }, c.all()[1:]...)
+		c.connect()
+		time.Sleep(time.Hour)
+		c.count()
+		time.Sleep(time.Hour)
+		dials, _ := c.count()
+		c.want(dials == 0 && c.door() == c.gateways[0], "it is at %s, and still dials %d times in an hour", c.door(), dials)
+	})
 }
 
 func TestAClientWithoutDiscoveryKeepsToItsAddress(t *testing.T) {
