@@ -12,10 +12,10 @@ With 16,000 workers and the old rules it gave a p99 of 8.1 s, 544 suspensions an
 
 | Rule | Where |
 | --- | --- |
-| A lost datagram, or a trip 200 ms over the shortest, doubles the client's own pause, from 40 ms up to 500 | `pace/link.go`, and the same in Java, Python and TypeScript |
-| Two trips in a row that are 20 ms over the shortest add their excess, up to four times that. Trips with no queue take it off, ever faster | The same |
-| The shortest trip may grow by only 1 ms a second, unless the client takes another way | The same |
-| While the client pauses for a queue that its door does not see, that counts as a slow answer. So it does not leave its path or dial | Go |
+| A lost datagram, or a trip 200 ms over the shortest, doubles the client's own pause and the queue that came before, from 40 ms up to 500 | `pace/link.go`, and the same in Java, Python and TypeScript |
+| Two trips in a row that are 20 ms over the shortest add their excess. Trips with no queue take it off, ever faster | The same |
+| The shortest trip grows only after [a trial](#the-trial), or if the client takes another way | The same |
+| While the client pauses for 200 ms or more for a queue that its door does not see, that counts as a slow answer. So it does not leave its path or dial | Go |
 | While it pauses for 200 ms or more and its door gives no pause, late renewals are repeated as quickly as behind its own large appends | Go |
 
 The pause acts as the door's does, and the longer of the two holds. It applies only at a door with 256 clients, which says how long it held each answer, and not to a sender with 256 KiB of credit. TCP can slow the others.
@@ -61,6 +61,30 @@ A shard at 50,000 events/s among 900 workers kept its rate, in one zone and over
 - **Patience at any own pause** left a paused gateway after 3.3 s in place of 0.9, if another gateway's death had just made a queue.
 - We did not build the review's rule that a late renewal stops new datagrams. A crowd repeats a renewal only after 2 s, so one lost packet would hold appends back for that long.
 
+## The trial
+
+At first the shortest trip grew by 1 ms a second, and the tables above are from then. So [a longer route](bugs/route-that-grows-passes-for-a-queue.md) and [jitter](bugs/jitter-passes-for-a-queue.md) passed for a queue.
+BBR and LEDBAT++ slow down now and then to measure the distance again. But one of hundreds of clients on a link cannot drain its queue, so a delay that stays proves nothing alone. A full link also loses packets, and a route does not.
+
+So a delay is a queue at first, and is on trial for 3 s. If that loses nothing and the delay is still there, the trial's shortest trip is the distance and its spread the jitter. After a trial with a loss, the next six accept only trips within 5 ms of each other.
+
+The cells are the p99 in ms of three seeds, with room for a third of the packets.
+
+| The rule | With UDP | Without |
+| --- | --- | --- |
+| The slow growth | 415, 280, 913 | 985, 1,605, 980 |
+| Only losses count | 2,260, 1,921, 3,997 | 4,087, 4,186, 3,997 |
+| A delay counts only for 24 trips after a loss | 1,021, 972, 1,613 | 2,547, 3,473, 2,359 |
+| A trial of 8 trips, with no memory of losses | 1,499, 1,511, 2,048 | 1,851, 2,138, 1,282 |
+| A trial of 3 s, with no memory | 1,335, 1,138, 2,048 | 2,138, 1,593, 1,388 |
+| With none for 20 s after a loss | 494, 563, 1,017 | 1,437, 714, 845 |
+| The same, but the loss that begins a trial is excused | 1,597, 1,732, 2,293 | 1,458, 1,114, 899 |
+| Six trials that accept trips within 20 ms, and patience only from 200 ms on | 389, 376, 1,003 | 1,548, 1,150, 815 |
+| **Within 5 ms, and a loss also doubles the queue before it** | 456, 501, 598 | 868, 966, 913 |
+
+We had guessed that losses alone would do. But the first second decides the p99, and only the delay shows in time. Seeds differ much: three more gave 1,966, 1,552 and 763 with UDP, and 1,863, 741 and 952 without, where the slow growth had 1,531, 1,069 and 641.
+Forgetting the jitter at any second loss, and not at a trial's end, made a client with jitter and 2% of loss pause for a third of its time, against 6%.
+
 ## A guessed distance
 
 The quickest sample may itself have met a queue, so each estimate now has a bound on the harm that it can do.
@@ -88,9 +112,7 @@ since the pause does its job. So did the lower threshold for closing a door. We 
 ## What is left
 
 - A link with a queue of under 20 ms shows only losses. The clients then go over to TCP and dial, and wait about 2 s.
-- A link that cannot carry the events' bytes still suspends leases, and [loses more than in 0.7.0](bugs/link-too-thin-for-the-bytes-costs-more-leases.md).
-- If a route grows by 60 ms and the client keeps its door and its path, it pauses for up to 160 ms, ever less over 40 s. [A step to 250 ms](bugs/route-that-grows-passes-for-a-queue.md) costs 500 ms for four minutes.
-- [Jitter passes for a queue](bugs/jitter-passes-for-a-queue.md).
-- After only one slow answer, a crowd still tries [too few renewals](replaced-tests.md#a-clients-own-link-and-the-doors-that-reopen).
+- A link that cannot carry the events' bytes [still suspends leases](bugs/link-too-thin-for-the-bytes-costs-more-leases.md).
+- A longer route, or new jitter, slows a client for a trial.
 - A client that sends no appends learns nothing of its link.
 - Counting a session's silence only while the doors were listening is not begun.

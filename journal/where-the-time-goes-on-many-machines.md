@@ -61,7 +61,7 @@ A server's disk was busy for 37 to 45% of the time. The leader's link carried 93
   This is the likely reason why one slow gateway cost workers on most VMs seconds. In the two runs above, a gateway's echo rose to 613 and 218 ms and its VM dropped a burst of packets, and waits reached 7.5 and 3.5 s.
 
 Those two probes came after 5 s, and not after 2.5. The reply to a renewal does not say which appends the door holds, yet it begins the wait anew, as a test now shows. [We tried leaving the wait alone](patches/probe-past-a-renewal.diff).
-In that test the probe then came after 3.4 s and not 4.0, where 3.1 is right, because the allowance also counts from the last answer. And one of five seeds of the simulated overload held an election. So the bug is still open.
+In that test the probe then came after 3.4 s and not 4.0, where 3.1 is right, because the allowance also counts from the last answer. And one of five seeds of the simulated overload held an election. It was [fixed later](bugs/answered-renewal-puts-off-a-probe.md).
 
 **A fleet with no zone spreads unevenly here.** A client whose door is over 1 ms away times every other door once, and avoids those that took over twice the best. In a start those samples are noise. The gateways had 916 to 4,696 clients each in the first run,
 and the fleet made 775,000 dials to start. With one zone named for all, no gateway had over 2,802, the start took 157,000 dials and 9.9 s, and the calm p50 and p99 were 15.9 and 151 ms. That is one run, in which the hosts took less from the servers.

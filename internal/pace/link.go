@@ -33,9 +33,13 @@ func (l *link) lost(sentAt, now clock.Instant) {
 	l.double(sentAt, now)
 }
 
+// double also counts the queue that came before the loss, since that shows the link to be full.
 func (l *link) double(sentAt, now clock.Instant) {
 	if sentAt >= l.lostAt {
 		l.lostAt = now
+		if l.queued > 0 && l.queued < longQueue {
+			l.pause += l.queued
+		}
 		l.widen(2 * max(l.pause, shortQueue))
 	}
 }
@@ -73,7 +77,7 @@ func (l *link) answered(trip time.Duration, sentAt, now clock.Instant) {
 
 func (l *link) endTrial() {
 	switch spread := l.most - l.least; {
-	case spread < shortQueue, spread < longQueue && l.doubts == 0:
+	case spread < shortQueue/4, spread < longQueue && l.doubts == 0:
 		l.distance, l.jitter, l.pause, l.doubts = l.least, max(l.jitter, spread), 0, 0
 	case l.doubts == 0:
 		l.jitter, l.doubts = 0, doubtedTrials

@@ -92,9 +92,9 @@ func (s *Sender) FillsItsLink(now clock.Instant) bool {
 	return s.link.pause >= longQueue && !s.paused
 }
 
-// QueuePause returns the client's own pause if its latest trip met a queue that its door does not see, and otherwise 0.
-func (s *Sender) QueuePause() time.Duration {
-	if s.paused || s.link.queued <= shortQueue/2 {
+// QueuePause returns the client's own pause if it fills its link and its latest trip met a queue, and otherwise 0.
+func (s *Sender) QueuePause(now clock.Instant) time.Duration {
+	if !s.FillsItsLink(now) || s.link.queued <= shortQueue/2 {
 		return 0
 	}
 	return s.link.pause

@@ -181,9 +181,13 @@ Many bugs have several causes, so take the counts as rough. Before you change an
 
 - [Workers that filled their own link waited for seconds, and lost leases](workers-that-fill-their-own-link-lose-leases.md)
 - [A Go worker that moved to a farther gateway stayed slow for a minute](worker-that-moves-to-a-farther-gateway-stays-slow.md)
-- [A route that grows passes for a queue](route-that-grows-passes-for-a-queue.md)
-- [Jitter passes for a queue](jitter-passes-for-a-queue.md)
-- [A link that is too thin for the bytes costs more leases than in 0.7.0](link-too-thin-for-the-bytes-costs-more-leases.md)
+- [A route that grew passed for a queue](route-that-grows-passes-for-a-queue.md)
+- [Jitter passed for a queue](jitter-passes-for-a-queue.md)
+- [A link that was too thin for the bytes cost more leases than in 0.7.0](link-too-thin-for-the-bytes-costs-more-leases.md)
+- [Slow answers left a worker too few tries to keep its lease](slow-answers-leave-too-few-renewals.md)
+- [The answer to a renewal put off the probe for a lost append](answered-renewal-puts-off-a-probe.md)
+- [A worker without UDP stayed among gateways that answered only probes](worker-without-udp-stays-among-stuck-gateways.md)
+- [A fleet that named no zone spread unevenly](fleet-with-no-zone-spreads-unevenly.md)
 - [A crowd was suspended if only its dead gateway took UDP](crowd-is-suspended-if-only-its-dead-gateway-took-udp.md)
 - [An idle cluster admitted one worker a second for two minutes](idle-cluster-admits-one-worker-a-second.md)
 - [Appends waited at a failed gateway that no probe reached](appends-wait-at-a-failed-gateway-that-no-probe-reaches.md)

@@ -1,4 +1,4 @@
-# Jitter passes for a queue
+# Jitter passed for a queue
 
 ## Found by
 
@@ -10,12 +10,16 @@ With a round trip of 60 ms and up to 50 ms of jitter each way, on an idle link, 
 
 ## Cause
 
-Two trips in a row that are 20 ms over the shortest widen the pause, and only trips within 20 ms of it narrow it. With such jitter, most pairs do the first and few trips the second. All four clients have that rule.
+Two trips in a row that were 20 ms over the shortest widened the pause, and only trips within 20 ms of it narrowed it. With such jitter, most pairs do the first and few trips the second. All four clients had that rule.
 
 ## Fix
 
-It is not fixed, and is a known issue. A threshold that grows with the spread of the trips would also grow on a full link, whose queue varies as much. No fix has been built.
+The spread of the trips in [a trial](../own-link.md#the-trial) with no loss is the route's jitter, and only what exceeds it counts as a queue. A trial with a loss forgets it.
+
+## Cost
+
+The client pauses for the trial's 3 s, usually once. Jitter that spreads trips over 200 ms or more still looks like TCP's timeouts: with up to 150 ms each way, a client spends 8% of its time pausing.
 
 ## Test
 
-`TestKnownBugJitterPassesForAQueue` in `internal/pace`.
+`TestJitterCostsLittleMoreThanOneTrial` and `TestADelayWithLossesStaysAQueue` in `internal/pace`.

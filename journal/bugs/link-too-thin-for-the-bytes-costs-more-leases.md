@@ -1,4 +1,4 @@
-# A link that is too thin for the bytes costs more leases than in 0.7.0
+# A link that was too thin for the bytes cost more leases than in 0.7.0
 
 ## Found by
 
@@ -33,8 +33,10 @@ That is not proved, and may not be all of it: six later runs of today's client l
 
 ## Fix
 
-It is not fixed, and is a known issue. The patience is what keeps dials off [a link that is short of packets](../own-link.md#what-it-gains), so it cannot just go.
-We tried ending it while a session is short of time, which is [a patch](../patches/no-patience-while-short-of-time.diff). These runs were side by side, a row at a time.
+The patience is what keeps dials off [a link that is short of packets](../own-link.md#what-it-gains), so it cannot just go. It now begins only at a pause of 200 ms, from which renewals are hurried too, so no pause costs a try.
+Slow answers also [no longer space out the last tries](slow-answers-leave-too-few-renewals.md).
+
+We had first tried ending it while a session is short of time, which is [a patch](../patches/no-patience-while-short-of-time.diff). These runs were side by side, a row at a time.
 
 | Today's | With the patch | 0.7.0 |
 | --- | --- | --- |
@@ -46,4 +48,4 @@ Its gain is within the noise, and it does not close the gap, so we left it out. 
 
 ## Test
 
-`TestKnownBugAShortPauseForItsLinkCostsAClientRenewals` in `internal/client/holder` shows the fewer tries. No test counts the leases.
+`TestAShortPauseForItsLinkCostsAClientNoRenewals` in `internal/client/holder`. No test counts the leases.

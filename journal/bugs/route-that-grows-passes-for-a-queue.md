@@ -1,4 +1,4 @@
-# A route that grows passes for a queue
+# A route that grew passed for a queue
 
 ## Found by
 
@@ -10,13 +10,16 @@ After a round trip had grown from 2 to 250 ms, all ten workers took 750 ms for a
 
 ## Cause
 
-The shortest trip may grow by only 1 ms a second, and until it has, the pause does not narrow. All four clients have that rule.
+The shortest trip could grow by only 1 ms a second, and until it had, the pause did not narrow. All four clients had that rule.
 
 ## Fix
 
-It is not fixed, and is a known issue. One could take for distance a trip that the longest pause has not shortened. But a link that many workers keep full looks the same to each, and they would all stop pausing.
-A quicker growth [hid a queue of 50 ms](../own-link.md#what-failed). No fix has been built.
+A delay that outlasts [a trial](../own-link.md#the-trial) of 3 s of pausing, in which nothing is lost, is the route's. The client takes the trial's shortest trip for its distance, and stops pausing.
+
+## Cost
+
+The client is slower than that of 0.7.0 for those 3 s. If the change of route loses a packet it is 6 s, and up to 24 s if the new route also varies by 5 ms or more.
 
 ## Test
 
-`TestKnownBugARouteThatGrowsPassesForAQueue` in `internal/pace`.
+`TestARouteThatGrowsCostsOneTrial` and `TestARouteThatLosesAPacketAsItGrowsCostsTwoTrials` in `internal/pace`. The other clients are held to recorded answers of the Go sender, which include trials.

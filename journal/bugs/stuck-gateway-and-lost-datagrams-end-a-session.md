@@ -23,7 +23,7 @@ The other clients send no renewals by datagram.
 
 ## What is left
 
-With answers of 0.5 s, the same faults end about half of the sessions. A worker cannot tell that from an overload, in which [more tries do harm](../one-rule-for-renewals.md).
+With answers of 0.5 s, the same faults still ended about half of the sessions. That was [fixed later](slow-answers-leave-too-few-renewals.md).
 
 ## Test
 

@@ -62,7 +62,7 @@ func (c *client) answerIn(d time.Duration) {
 	c.UsePath()
 	c.AwaitOnPath(true)
 	c.pass(d)
-	c.PathAnswered()
+	c.PathAnswered(c.now)
 	c.Answered(sentAt)
 	c.PathIsIdle()
 	if c.PathHeard(); c.probes > probes {

@@ -43,6 +43,8 @@ type delay struct {
 	starved bool
 	// outageAt is when the door last said that it had no leader. A wait through an election says nothing of load.
 	outageAt clock.Instant
+	// slowedAt is the time of the latest ToldToSlow, or 0.
+	slowedAt clock.Instant
 
 	distance time.Duration
 	measured bool
@@ -71,6 +73,9 @@ func (d *delay) probed(sentAt, now clock.Instant) {
 }
 
 func (c *Chooser) noteProbed(answer wire.Probed, sentAt clock.Instant) {
+	if !isSound(answer) {
+		c.ToldToSlow()
+	}
 	if c.delay.idleAt = 0; isSound(answer) && c.now.Sub(sentAt) < c.delay.distance+promptly {
 		c.delay.idleAt = sentAt
 	}
@@ -85,6 +90,15 @@ func (c *Chooser) SeesNoLoad() bool {
 // packets are lost, so more tries help.
 func (c *Chooser) IsIgnored() bool {
 	return c.IsExpiring() && c.SeesNoLoad() && c.delay.idleAt >= c.expiry.since
+}
+
+// ToldToSlow says that a door has given a pause, has asked for fewer renewals, or misses its leader.
+func (c *Chooser) ToldToSlow() { c.delay.slowedAt = c.now }
+
+// KnowsWhyLate reports whether a door has said so within two lease times, or this process is short of CPU.
+func (c *Chooser) KnowsWhyLate() bool {
+	d := &c.delay
+	return d.slowedAt != 0 && c.now.Sub(d.slowedAt) < 2*c.expiry.lease || d.starved
 }
 
 // Answered takes the service's answer to an append that was sent at that time.

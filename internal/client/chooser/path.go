@@ -37,11 +37,12 @@ type path struct {
 	unanswered, debt uint8 // the first counts probes
 	putOff           bool  // the next check has been
 
-	trip    time.Duration // of its opening
-	usedAt  clock.Instant
-	movedAt clock.Instant // when the service last answered, or the wait began
-	idleAt  clock.Instant // when the last wait ended
-	probeAt clock.Instant // when the next is due
+	trip   time.Duration // of its opening
+	usedAt clock.Instant
+	// servedAt is when the service last answered, or the wait began. movedAt leaves out answers that do not say which appends the door holds.
+	servedAt, movedAt clock.Instant
+	idleAt            clock.Instant // when the last wait ended
+	probeAt           clock.Instant // when the next is due
 	// probedAt is the time of the latest probe, and silentSince that of the first unanswered one.
 	probedAt, silentSince clock.Instant
 	// patience is the door's delay as the wait began. A stall of this process since then must not count once for each probe.
@@ -65,7 +66,7 @@ func (c *Chooser) AwaitOnPath(isAppend bool) {
 	}
 	switch at := c.now.Add(pause); {
 	case !p.awaits:
-		if p.awaits, p.movedAt, p.probeAt, p.patience = true, c.now, at, c.pathPatience(); !p.silent {
+		if p.awaits, p.servedAt, p.movedAt, p.probeAt, p.patience = true, c.now, c.now, at, c.pathPatience(); !p.silent {
 			p.unanswered = 0
 		}
 		if c.set(ofPath, at); !p.works() {
@@ -132,11 +133,13 @@ func (c *Chooser) PathHeard() {
 	c.leavePathIfLossy()
 }
 
-// PathAnswered says that the service has answered an append or a call on the path.
-func (c *Chooser) PathAnswered() {
+// PathAnswered says that the service has answered an append or a call on the path. Nothing that was sent before `upTo` is in doubt any more.
+func (c *Chooser) PathAnswered(upTo clock.Instant) {
 	p := &c.path
-	p.debt, p.asks, p.stuck = max(p.debt, 1)-1, false, false
-	p.movedAt, p.probeAt = c.now, c.now.Add(c.firstProbePause())
+	p.debt, p.asks, p.stuck, p.servedAt = max(p.debt, 1)-1, false, false, c.now
+	if upTo > p.movedAt || upTo == c.now {
+		p.movedAt, p.probeAt = upTo, upTo.Add(c.firstProbePause())
+	}
 }
 
 // PathProbed takes the door's answer to a probe, which may be an earlier one than the latest.
@@ -153,10 +156,10 @@ func (c *Chooser) PathProbed(answer wire.Probed, latest bool) {
 		c.delay.outageAt = c.now
 	}
 	if answer.Receiving { // the leader's answers wait for a large entry
-		p.movedAt, p.probeAt = c.now, c.now.Add(trickle)
+		p.servedAt, p.movedAt, p.probeAt = c.now, c.now, c.now.Add(trickle)
 	}
 	// Every door of an overloaded cluster misses beats of its leader.
-	if p.asks = !isSound(answer) && (c.allowance.prompt || !c.inCrowd || c.now.Sub(p.movedAt) > c.Stretch(trickle)); p.asks {
+	if p.asks = !isSound(answer) && (c.allowance.prompt || !c.inCrowd || c.now.Sub(p.servedAt) > c.Stretch(trickle)); p.asks {
 		c.reviewPath()
 	}
 }
@@ -211,7 +214,7 @@ func (c *Chooser) affordProbeAt(due, lastAt clock.Instant) clock.Instant {
 }
 
 // stuckAt returns when a door that answers only probes counts as silent.
-func (c *Chooser) stuckAt() clock.Instant { return c.path.movedAt.Add(stuckAfter + 3*c.delay.is) }
+func (c *Chooser) stuckAt() clock.Instant { return c.path.servedAt.Add(stuckAfter + 3*c.delay.is) }
 
 func (c *Chooser) probePath() {
 	p, pause := &c.path, c.thriftily(reprobeAfter+c.path.patience*2/3)

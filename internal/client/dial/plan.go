@@ -145,13 +145,14 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 	}
 	at, beside := p.addrOf(s.Active), p.addrOf(s.Standby)
 	ranked := p.rank(s.Active, s.Standby, now)
-	best, other := firstOf(ranked, func(string) bool { return true }), p.forStandby(ranked, at, beside, now)
+	toServer := p.needsServer(s)
+	best, other := firstOf(ranked, func(string) bool { return true }), p.forStandby(ranked, at, beside, p.crowded || toServer, now)
 	// A client avoids the leader's door when it comes, but does not leave it, or else each election would move a third of the fleet.
 	stays := best.addr == at || best.tier >= unlisted ||
 		at == p.spared && best.addr != p.sentTo && best.tier == ranked[slices.IndexFunc(ranked, is(at))].tier ||
 		slices.Contains(p.servers, at) && p.mostAreMissing(now) && !slices.Contains(p.servers, best.addr)
 	standbyServes := beside != at && slices.ContainsFunc(ranked, func(c candidate) bool {
-		return c.addr == beside && c.tier <= other.tier && (c.ejected || !s.StandbySilent)
+		return c.addr == beside && c.tier <= other.tier && (c.ejected || !s.StandbySilent) && (!toServer || slices.Contains(p.servers, beside) || !slices.Contains(p.servers, other.addr))
 	})
 
 	var step Step
@@ -169,7 +170,7 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 		}
 	case s.Need != NeedNothing && !standbyServes && other.tier < unknown:
 		step, wait = Step{Dial: other.addr, standby: true}, p.pursue(aStandby, p.jitter(s.Need), now)
-		if !slices.ContainsFunc(ranked, func(c candidate) bool { return c.ejected }) {
+		if !toServer && !slices.ContainsFunc(ranked, func(c candidate) bool { return c.ejected }) {
 			wait += standbyAfter
 		}
 	default:
@@ -186,6 +187,12 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 	return step
 }
 
+// needsServer reports whether a session is expiring at a gateway that claims a leader. Gateways may be stuck together, and the session
+// has the time to find that out of only one. A crowd would be too much for the servers.
+func (p *planner) needsServer(s State) bool {
+	return s.Expiring > 0 && s.Active != nil && !s.ActiveSilent && !s.MissesLeader && p.spread <= wire.MinSpread && !slices.Contains(p.servers, p.addrOf(s.Active))
+}
+
 func firstOf(ranked []candidate, fits func(addr string) bool) candidate {
 	for _, c := range ranked {
 		if !c.ejected && fits(c.addr) {
@@ -195,13 +202,13 @@ func firstOf(ranked []candidate, fits func(addr string) bool) candidate {
 	return candidate{tier: unknown}
 }
 
-func (p *planner) forStandby(ranked []candidate, at, beside string, now clock.Instant) candidate {
+func (p *planner) forStandby(ranked []candidate, at, beside string, atServer bool, now clock.Instant) candidate {
 	free := func(addr string) bool {
 		fullTo := p.history[addr].fullTo
 		return addr != at && addr != beside && (fullTo == 0 || now >= fullTo)
 	}
 	if server := firstOf(ranked, func(addr string) bool {
-		return p.crowded && slices.Contains(p.servers, addr) && (free(addr) || addr == beside)
+		return atServer && slices.Contains(p.servers, addr) && (free(addr) || addr == beside)
 	}); server.tier < unknown {
 		return server
 	}
@@ -294,6 +301,9 @@ func (p *planner) newRound(s State, now clock.Instant) []string {
 		case len(first)+len(others) < gatewaysInARound && (s.Expiring == 0 || len(first)+len(others) == 0):
 			others = append(others, addr)
 		}
+	}
+	if p.needsServer(s) {
+		return slices.Concat(servers[:min(len(servers), 1)], known, first, servers[min(len(servers), 1):], others, own)
 	}
 	return slices.Concat(known, first, servers, others, own)
 }

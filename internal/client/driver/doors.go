@@ -45,6 +45,7 @@ type Doors struct {
 	addr            string     // of the latest active connection
 	version         uint32     // of the cluster: the highest that any door has given
 	need            dial.Need
+	expiring        bool // as the Finder was last told
 	replan          bool // the Finder may have a new step, though the need is the same
 	needsPass       bool // no datagram counts until a connection has brought one
 	onTrial         bool // the next Wake ends the standby's trial
@@ -87,8 +88,8 @@ func (o *Doors) Mind() {
 	if o.standby != nil && (o.active == nil || o.judge.ShouldFailOver() || o.judge.StandbyPassed()) {
 		o.promote()
 	}
-	if need := o.needed(); need != o.need || o.replan {
-		o.need, o.replan = need, false
+	if need, expiring := o.needed(), o.judge.IsExpiring(); need != o.need || expiring != o.expiring || o.replan {
+		o.need, o.expiring, o.replan = need, expiring, false
 		o.plan()
 	}
 }

@@ -110,16 +110,35 @@ func TestACrowdWithoutUDPLeavesADoorThatAnswersOnlyProbesInTime(t *testing.T) {
 	})
 }
 
-func TestKnownBugAWorkerWithoutUDPStaysAmongGatewaysThatAnswerOnlyProbes(t *testing.T) {
-	var longest time.Duration
+// lapseAmongStuckGateways returns the longest of a worker whose gateways all answer only probes. Its UDP is blocked just then, or else
+// it has never had any, and so keeps a standby.
+func lapseAmongStuckGateways(t *testing.T, spread time.Duration, hadUDP bool) (longest time.Duration) {
 	repeat(t, 20, 3, 3, func(c *cluster) {
-		p := c.startWithDatagrams()
+		p := new(ports)
+		if c.spread = spread; hadUDP {
+			p = c.startWithDatagrams()
+		} else {
+			c.acquire()
+		}
 		time.Sleep(2*lease + rand.N(lease))
 		c.set(stuck, c.gateways...)
 		p.blocked.Store(true)
 		longest = max(longest, c.lapse())
 	})
-	knownbug.Expect(t, longest > lease/4, "a worker goes from gateway to gateway until its session has ended")
+	return longest
+}
+
+func TestAWorkerWithoutUDPGoesToAServerIfGatewaysAnswerOnlyProbes(t *testing.T) {
+	for _, hadUDP := range []bool{true, false} {
+		if lapse := lapseAmongStuckGateways(t, 0, hadUDP); lapse > lease/4 {
+			t.Errorf("it was suspended for %v; it had UDP: %v", lapse, hadUDP)
+		}
+	}
+}
+
+// A crowd's handshakes could overload the servers.
+func TestKnownBugACrowdWithoutUDPStaysAmongGatewaysThatAnswerOnlyProbes(t *testing.T) {
+	knownbug.Expect(t, lapseAmongStuckGateways(t, 20*time.Second, false) > lease/4, "a worker goes from gateway to gateway until its session has ended")
 }
 
 // Chance can take every try, so this counts. Over half of the sessions ended before a worker hurried, and about one in 500 does.
@@ -142,10 +161,10 @@ func TestAWorkerKeepsItsLeaseBesideStuckGatewaysThoughDatagramsAreLost(t *testin
 	}
 }
 
-// Slow answers look like an overload, in which more tries would do harm.
-func TestKnownBugACrowdWithSlowAnswersCanLoseALeaseToLostDatagrams(t *testing.T) {
-	ended := false
-	for run := 0; run < 300 && !ended; run++ {
+// Slow answers look like an overload, but no door has said so. Two sessions in three once ended, and about one in 200 does.
+func TestACrowdWithSlowAnswersKeepsItsLeasesThoughDatagramsAreLost(t *testing.T) {
+	ended := 0
+	for run := 0; run < 60; run++ {
 		repeat(t, 1, 3, 3, func(c *cluster) {
 			c.spread = 20 * time.Second
 			p := c.startWithDatagrams()
@@ -154,8 +173,12 @@ func TestKnownBugACrowdWithSlowAnswersCanLoseALeaseToLostDatagrams(t *testing.T)
 			p.copies.Store(true)
 			p.loss.Store(30)
 			c.set(stuck, c.door())
-			ended = c.lapse() > lease/4
+			if c.lapse() > lease/4 {
+				ended++
+			}
 		})
 	}
-	knownbug.Expect(t, ended, "a session ends though half of its copies would be answered")
+	if ended > 6 {
+		t.Errorf("%d sessions have ended", ended)
+	}
 }

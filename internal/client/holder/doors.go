@@ -56,7 +56,7 @@ func (c *Core) noteAck(ack wire.Ack) {
 	switch {
 	case ack.Status == wire.Busy || ack.Status == wire.SetStopped:
 	case wire.WindowSlotOf(ack.Tag) != 0:
-		c.doors.PathAnswered()
+		c.doors.PathAnswered(c.now)
 	default:
 		if c.doors.AppendAnswered(ack.Status != wire.DiskFull); ack.Status == wire.Stored {
 			c.window.storingAt = c.now

@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // overloadedCrowd returns a client in a crowd whose last append took a second.
@@ -75,7 +74,7 @@ func TestABacklogIsNotBegunOnThePath(t *testing.T) {
 }
 
 // The reply to a call does not say which appends the door holds.
-func TestKnownBugAnAnsweredRenewalPutsOffTheProbeForALostAppend(t *testing.T) {
+func TestAnAnsweredRenewalDoesNotPutOffTheProbeForALostAppend(t *testing.T) {
 	probedAfter := func(answered bool) (waited time.Duration) {
 		h, l := overloadedCrowd(t)
 		renewal := h.nextRenewal()
@@ -88,7 +87,9 @@ func TestKnownBugAnAnsweredRenewalPutsOffTheProbeForALostAppend(t *testing.T) {
 		}
 		return waited
 	}
-	knownbug.Expect(t, probedAfter(true) > probedAfter(false), "the answer to a renewal begins the wait for a lost append's probe anew")
+	if with, without := probedAfter(true), probedAfter(false); with > without {
+		t.Errorf("the probe goes after %v, and after %v if no renewal is answered", with, without)
+	}
 }
 
 // answerAfter has a crowded door answer an append at once, which the way there and back has held up for so long.
@@ -129,11 +130,12 @@ func TestACrowdTriesMoreRenewalsOnAFullLinkButNotAtAFullDoor(t *testing.T) {
 }
 
 // The pause for a client's own link needs several slow trips, from a door that says how long it held each answer.
-func TestKnownBugACrowdOnAFullLinkTriesTooFewRenewals(t *testing.T) {
+func TestACrowdTriesEnoughRenewalsAfterOneSlowAnswer(t *testing.T) {
 	const loss, fleet = 0.3, 100_000
 	h, _ := overloadedCrowd(t)
-	packets := h.renewalsAfterALateOne()
-	knownbug.Expect(t, fleet*math.Pow(loss, float64(packets)) > 1, "some workers of a fleet lose every renewal of a lease time")
+	if packets := h.renewalsAfterALateOne(); fleet*math.Pow(loss, float64(packets)) > 1 {
+		t.Errorf("with %d packets in a lease time, some workers of a fleet lose them all", packets)
+	}
 }
 
 // renewalsInALease counts the packets of a client whose way to its door has become slow, and then lets nothing through.
@@ -173,8 +175,8 @@ func TestAFartherDoorIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
-// A pause that is too short to hurry the renewals still counts as a slow answer, which spends the allowance.
-func TestKnownBugAShortPauseForItsLinkCostsAClientRenewals(t *testing.T) {
+// A pause that is too short to hurry the renewals must not count as a slow answer, which spends the allowance.
+func TestAShortPauseForItsLinkCostsAClientNoRenewals(t *testing.T) {
 	tries := func(held time.Duration) int {
 		h, l := withPath(t)
 		h.core.doors.SetCrowd(true)
@@ -197,5 +199,7 @@ func TestKnownBugAShortPauseForItsLinkCostsAClientRenewals(t *testing.T) {
 		}
 		return copies + len(takeAll(h.harness, (*pb.Request).GetRenew))
 	}
-	knownbug.Expect(t, tries(time.Microsecond) < tries(0), "a client that pauses briefly for its link tries fewer renewals than one that does not")
+	if with, without := tries(time.Microsecond), tries(0); with < without {
+		t.Errorf("it tries %d renewals, and %d with no pause", with, without)
+	}
 }

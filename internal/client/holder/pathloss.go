@@ -55,7 +55,11 @@ func (c *Core) replyOnPath(body []byte) {
 		return
 	}
 	if e := response.GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE || e.GetRetryAfterMs() > 0 {
-		c.doors.PathAnswered()
+		upTo := c.now
+		if slots := c.path.inFlight; slots != 0 { // the reply does not say whether the door holds them
+			upTo = c.batchIn(slots).sentAt
+		}
+		c.doors.PathAnswered(upTo)
 	}
 	c.reply(id, response)
 }
@@ -103,7 +107,7 @@ func (c *Core) resendLost() {
 			b.losses++
 			f := c.window.flows[b.sentBy]
 			f.pace.Lost(b.sentAt, c.now)
-			c.doors.Queued(f.pace.QueuePause())
+			c.doors.Queued(f.pace.QueuePause(c.now))
 			lost, losses = lost|b.slot.Bit(), max(losses, b.losses)
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	retryShare, longestRenewalRetry = 5, time.Second
 	// While only datagrams can get through, or an idle door ignores the tries, it is hurriedShare of the time that the service still keeps the session, down to leastShare of the lease.
 	hurriedShare, leastShare = 16, 30
+	// So it is in this last share of the hold, and after it, whatever the delay of answers.
+	lastShare = 10
 	// A door that has failed passes on no notice of a grant or a recall, and only a renewal shows that to an idle client.
 	longestRenewalGap = 10 * time.Second
 	// A renewal may go early by this share of the gap, to share a packet with an append.
@@ -49,7 +51,7 @@ func (s *Session) renew() {
 		return
 	}
 	by, late := s.ownWay(), s.isLate()
-	if late && c.doors.IsThrifty() && (s.route.tries < 3 || !c.doors.IsIgnored()) && c.doors.DatagramsPass() && s.mayCopy() { // the two routes take turns
+	if late && c.doors.IsThrifty() && (s.route.tries < 3 || !s.isHurried()) && c.doors.DatagramsPass() && s.mayCopy() { // the two routes take turns
 		if late = s.route.tries%2 == 1; late {
 			by = noWay
 		}
@@ -62,7 +64,21 @@ func (s *Session) renew() {
 // isLate reports whether an earlier try is unconfirmed, unless all answers take that long.
 func (s *Session) isLate() bool {
 	c := s.core
-	return s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || !c.connected || !c.hasWorkingWay() || c.isBehindOwnTraffic() || c.doors.SeesNoLoad())
+	return s.route.tries > 0 && (c.now.Sub(s.route.awaitedAt) >= c.doors.Delay() || !c.connected || !c.hasWorkingWay() || c.isBehindOwnTraffic() || c.doors.SeesNoLoad() || s.isHurried())
+}
+
+// patienceLeft returns how long slow answers may still space the tries out. They only suggest a load, and may as well come with losses.
+// So they do not count in the last part of the hold, unless there is a known cause against which more tries are of no use.
+func (s *Session) patienceLeft() time.Duration {
+	if c := s.core; !s.mayCopy() || c.isCrowded() || c.doors.KnowsWhyLate() {
+		return longestRenewalGap
+	}
+	return s.validity.deadline.Sub(s.core.now) - s.duration/lastShare
+}
+
+// isHurried reports whether packets are likely being lost, or the door is stuck, so that more tries help.
+func (s *Session) isHurried() bool {
+	return s.core.doors.IsIgnored() && s.mayCopy() || s.patienceLeft() <= 0 && s.validity.deadline.Add(s.duration/retryShare) > s.core.now
 }
 
 func (c *Core) hasWorkingWay() bool { return c.doors.PathWorks() || c.doors.ConnectionWorks() }
@@ -130,7 +146,7 @@ func (s *Session) retryAfter() time.Duration {
 	c, retry := s.core, s.duration/retryShare
 	left := s.validity.deadline.Sub(c.now) + retry // the service keeps the session that much longer than the holder
 	crowd, expiring := c.doors.InCrowd(), c.doors.IsExpiring()
-	if left > 0 && (c.isBehindOwnTraffic() || !c.connected && !crowd || c.doors.IsIgnored() && s.mayCopy()) {
+	if left > 0 && (c.isBehindOwnTraffic() || !c.connected && !crowd || s.isHurried()) {
 		return min(max(left/hurriedShare, s.duration/leastShare), longestRenewalRetry)
 	}
 	if !crowd || expiring && s.mayCopy() {
@@ -140,7 +156,7 @@ func (s *Session) retryAfter() time.Duration {
 		retry = c.doors.Stretch(retry)
 	}
 	if left > 0 { // however slow the answers are, some tries may be lost
-		retry = min(retry, max(left/2, s.duration/retryShare/2))
+		retry = min(retry, max(left/2, s.duration/retryShare/2), max(s.patienceLeft(), s.duration/leastShare))
 	}
 	return min(retry, s.renewalGap(), longestRenewalGap)
 }
@@ -154,6 +170,7 @@ func (s *Session) renewalGap() time.Duration {
 func (s *Session) nextRenewal(r renewal, hold time.Duration, u *pb.SessionUpdate) clock.Instant {
 	c, gap := s.core, s.renewalGap()
 	if asked := time.Duration(u.GetRenewAfterMs()) * time.Millisecond; asked > 0 {
+		c.doors.ToldToSlow()
 		gap = max(min(asked, hold/2-c.doors.Distance()/2), s.duration/6)
 	}
 	gap = min(gap, hold/2, longestRenewalGap)

@@ -78,7 +78,7 @@ func (c *Core) Ack(ack wire.Ack) {
 			f.passedUpTo = max(f.passedUpTo, b.sentAt)
 		}
 		c.doors.Answered(b.sentAt)
-		c.doors.Queued(f.pace.QueuePause())
+		c.doors.Queued(f.pace.QueuePause(c.now))
 	}
 	switch ack.Status {
 	case wire.Stored:

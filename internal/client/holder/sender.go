@@ -40,7 +40,9 @@ func (c *Core) senderFrame(t wire.Type, body []byte) (err error) {
 			return err
 		}
 		f := c.flowTo(uint8(credit.Set)) // it rises only ahead of acks, which make use of it
-		f.pace.Granted(credit, c.now)
+		if f.pace.Granted(credit, c.now); credit.Pause > 0 {
+			c.doors.ToldToSlow()
+		}
 		c.window.grantedTo, c.window.mark = f, credit.Mark
 	case wire.TypeHeld:
 		held, err := wire.ParseHeld(body)

@@ -47,6 +47,8 @@ export class Link {
     const queued = trip - this.#distance - this.#jitter;
     const excess = Math.min(queued, this.#queued) - SHORT_QUEUE_MS;
     if (queued >= TIMEOUT_MS) {
+      // A queue before the loss shows that the link is full.
+      if (this.#queued > 0 && this.#queued < TIMEOUT_MS) this.#pause += this.#queued;
       this.#widen(2 * Math.max(this.#pause, SHORT_QUEUE_MS));
     } else if (excess > 0) {
       this.#widen(this.#pause + excess);
@@ -61,7 +63,7 @@ export class Link {
 
   #endTrial(): void {
     const spread = this.#most - this.#least;
-    if (spread < (this.#doubts > 0 ? SHORT_QUEUE_MS : TIMEOUT_MS)) {
+    if (spread < (this.#doubts > 0 ? SHORT_QUEUE_MS / 4 : TIMEOUT_MS)) {
       this.#distance = this.#least;
       this.#jitter = Math.max(this.#jitter, spread);
       this.#pause = 0;

@@ -39,6 +39,8 @@ class Link:
         pause, queued = self._pause, trip - self._distance - self._jitter
         excess = min(queued, self._queued) - SHORT_QUEUE
         if queued >= _TIMEOUT:
+            if 0 < self._queued < _TIMEOUT:  # a queue before the loss shows that the link is full
+                pause += self._queued
             pause, self._clear = 2 * max(pause, SHORT_QUEUE), 0
         elif excess > 0:
             pause, self._clear = pause + excess, 0
@@ -51,7 +53,7 @@ class Link:
 
     def _end_trial(self) -> None:
         spread = self._most - self._least
-        if spread < (SHORT_QUEUE if self._doubts else _TIMEOUT):
+        if spread < (SHORT_QUEUE / 4 if self._doubts else _TIMEOUT):
             self._distance, self._jitter, self._pause, self._doubts = self._least, max(self._jitter, spread), 0, 0
         elif self._doubts:
             self._doubts -= 1

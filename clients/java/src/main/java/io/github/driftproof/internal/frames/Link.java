@@ -67,6 +67,9 @@ final class Link {
     double queued = trip - distance - jitter;
     double excess = Math.min(queued, lastQueued) - Flow.SHORT_QUEUE;
     if (queued >= TIMEOUT) {
+      if (lastQueued > 0 && lastQueued < TIMEOUT) { // that shows that the link is full
+        pause += lastQueued;
+      }
       widen(2 * Math.max(pause, Flow.SHORT_QUEUE));
     } else if (excess > 0) {
       widen(pause + excess);
@@ -82,7 +85,7 @@ final class Link {
   }
 
   private void endTrial() {
-    if (most - least < (doubts > 0 ? Flow.SHORT_QUEUE : TIMEOUT)) {
+    if (most - least < (doubts > 0 ? Flow.SHORT_QUEUE / 4 : TIMEOUT)) {
       distance = least;
       jitter = Math.max(jitter, most - least);
       pause = 0;
