@@ -70,7 +70,8 @@ func (b *Backup) AcceptLoss() {
 	var lost []uint32
 	for _, h := range b.Holes {
 		if lost = append(lost, uint32(h.Shard)); h.Gap {
-			b.State.Restore().NoteGap(h.Shard, h.End)
+			b.State.Restore().NoteGap()
+			b.noteGap(h.Shard, h.End)
 		} else {
 			b.State.Restore().Trim(h.Shard, h.End)
 		}
@@ -79,11 +80,30 @@ func (b *Backup) AcceptLoss() {
 	b.accepted = true
 }
 
+// noteGap remembers the last gap of each stream of snapshots.
+func (b *Backup) noteGap(id wire.ShardID, end wire.Seq) {
+	if _, inbox := b.State.LatestSnapshot(id); inbox == "" {
+		return
+	} else if b.snapshotGaps == nil {
+		b.snapshotGaps = map[wire.ShardID]wire.Seq{}
+	}
+	b.snapshotGaps[id] = max(b.snapshotGaps[id], end)
+}
+
+// NoteGaps tells the state, once it has the new cluster's version, which snapshots are not whole. One from before version 8 does not know.
+func (b *Backup) NoteGaps() {
+	for id, end := range b.snapshotGaps {
+		b.State.Restore().NoteSnapshotsGap(id, end)
+	}
+}
+
 // eachKept visits the events and gaps that the runs hold and the state has not trimmed.
 func (b *Backup) eachKept(visit func(wire.ShardID, stretch)) error {
 	return b.eachSpan(func(i int, span run.Span) {
 		if first := b.firstKept(span.Shard); (!span.Trimmed || span.Gap) && span.End > first {
-			visit(span.Shard, stretch{max(span.First, first), span.End, i})
+			if visit(span.Shard, stretch{max(span.First, first), span.End, i}); span.Gap {
+				b.noteGap(span.Shard, span.End)
+			}
 		}
 	})
 }

@@ -12,10 +12,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	release "github.com/driftproof/driftproof/internal/version"
 )
 
 func must(t *testing.T, err error) {
@@ -73,8 +77,8 @@ func withRuns(t *testing.T, v byte, runs []string, changes ...func(*Manifest)) *
 		}
 		spans := new(spanList)
 		for _, word := range strings.Fields(text) {
-			s := run.Span{LastIndex: extent.Through, Trimmed: word[0] == '('}
-			_, err = fmt.Sscanf(strings.Trim(word, "()"), "%d-%d", &s.First, &s.End)
+			s := run.Span{LastIndex: extent.Through, Trimmed: word[0] == '(' || word[0] == '[', Gap: word[0] == '['}
+			_, err = fmt.Sscanf(strings.Trim(word, "()[]"), "%d-%d", &s.First, &s.End)
 			must(t, err)
 			s.End++
 			spans.spans = append(spans.spans, s)
@@ -149,6 +153,30 @@ func TestARestoreFitsTheRunsToEachOtherAndToTheState(t *testing.T) {
 				t.Errorf("got the runs %q from event %d on, and want %q from %d on", got, b.firstKept(0), c.want, c.first)
 			}
 		})
+	}
+}
+
+// A state from before version 8 does not say which streams have gaps.
+func TestARestoreTrustsNoSnapshotThatLiesInAGap(t *testing.T) {
+	for last, includes := range map[string]uint64{"21-40": 7, "[21-24] 25-40": 7, "[21-30] 31-40": 0, "31-40": 0} {
+		b, err := Open(t.Context(), withRuns(t, version, []string{"(1-4) 5-20", last}))
+		must(t, err)
+		b.State.BeginAt(release.Newest)
+		for _, r := range []*pb.Request{
+			{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}}}},
+			{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: string(b.State.AppendName(nil, 0)), To: &pb.SeekRequest_Cursor{Cursor: []byte("25 40 7" + inbox.SuffixOf("in"))}}}},
+		} {
+			var out state.Outcome
+			if err := b.State.Apply(b.State.Stats().Index+1, wire.CommandsEntry(wire.KindCommands, 0, r), &out); err != nil || out.Responses[0].GetError() != nil {
+				t.Fatal(err, out.Responses)
+			}
+		}
+		b.Holes = nil
+		must(t, b.findHoles())
+		b.AcceptLoss()
+		if b.NoteGaps(); b.State.SnapshotIncludes(0) != includes {
+			t.Errorf("after the run %q, the snapshot includes %d events", last, b.State.SnapshotIncludes(0))
+		}
 	}
 }
 

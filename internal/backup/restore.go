@@ -44,6 +44,8 @@ type Backup struct {
 	lastNamed []bool
 	// serversDrained says that set 0 took no appends, which Renew changes.
 	serversDrained bool
+	// snapshotGaps has the end of the last gap in each stream of snapshots that has one.
+	snapshotGaps map[wire.ShardID]wire.Seq
 	// accepted says that the loss of the holes' events has been accepted.
 	accepted bool
 	// deferred, unless empty, is the ID by which each node is to fetch its own runs.

@@ -87,7 +87,9 @@ func (c Founding) writeServer(f *folder) error {
 	if err != nil {
 		return err
 	}
-	machine.BeginAt(f.program.Newest)
+	if machine.BeginAt(f.program.Newest); c.Backup != nil {
+		c.Backup.NoteGaps()
+	}
 	snapshot := machine.BeginSnapshot()
 	return consensus.Found(f.fs, foundings(c.Witness), c.Members, index, func(w io.Writer) (err error) {
 		var chunk []byte

@@ -14,7 +14,10 @@ A snapshot counted as whole if its parts lay between the stream's first and next
 
 ## Fix
 
-From version 8, the entry that accepts a loss says from which number each stream is whole, and an inbox keeps that for each stream of snapshots that it lists. `SnapshotIncludes` is the one place that judges a snapshot. `restore --accept-loss` notes its gaps in the same way.
+From version 8, the entry that accepts a loss says from which number each stream is whole, and an inbox keeps that for each stream of snapshots that it lists. `SnapshotIncludes` is the one place that judges a snapshot.
+
+A second independent test showed that a restore of a backup from before version 8 trusted such a snapshot again. A restore now takes the gaps from the backup's runs and its accepted holes, once the state has the new version.
+`TestARestoreTrustsNoSnapshotThatLiesInAGap` shows that.
 
 We did not doubt every snapshot after any loss, since a quiet block may not take another for a long time, and the status would then warn of states that are whole.
 

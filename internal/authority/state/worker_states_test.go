@@ -113,6 +113,6 @@ func TestASnapshotThatALossHasTakenAPartOfIncludesNothing(t *testing.T) {
 	want("with the same cursor again", 0)
 	r.must(seekTo("state/0", "7 9 80"+inbox.SuffixOf("in")))
 	want("as a later one", 80)
-	r.m.Restore().NoteGap(id, 9)
+	r.m.Restore().NoteSnapshotsGap(id, 9)
 	want("after a restore with a gap", 0)
 }
