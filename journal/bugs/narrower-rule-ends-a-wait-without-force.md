@@ -29,3 +29,4 @@ From version 8, such a call of the API must name the group or set `force`. The c
 ## A third way
 
 Another independent test widened a rule from `scans` to `scans*`. The new rule replaced the old one, and also took streams from the wider rule, whose wait was never checked. `overriddenBy` now names both rules. The same test has that case, and failed without the change.
+A further test found that an ambiguous rule of 0.2.0 also shares streams with the wider one. `TestAnAmbiguousRuleThatIsSetAgainEndsAWaitOnlyByForce` failed without that case.

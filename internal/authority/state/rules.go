@@ -166,7 +166,7 @@ func (rb *ruleBook) deletesMore(old, rule *pb.RetentionRule) bool {
 
 // overriddenBy returns the rules that a rule takes streams from: the one that it replaces, and the wider one unless that had none of them. Either may be nil.
 func (rb *ruleBook) overriddenBy(old, rule *pb.RetentionRule) []*pb.RetentionRule {
-	if old != nil && (isRemoval(rule) || scopeOf(old).Includes(scopeOf(rule))) {
+	if old != nil && (isRemoval(rule) || scopeOf(old).Includes(scopeOf(rule)) && (!old.GetAmbiguous() || scopeOf(rule).Whole)) {
 		return []*pb.RetentionRule{old}
 	}
 	return []*pb.RetentionRule{old, rb.ruleAround(rule)}

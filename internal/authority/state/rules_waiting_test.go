@@ -199,3 +199,21 @@ func TestANarrowerRuleEndsAWaitOnlyByForce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAmbiguousRuleThatIsSetAgainEndsAWaitOnlyByForce(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V8)
+	r.must(&pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: "scans-pay/"}})
+	r.must(&pb.RetentionRule{IsPrefix: true, MaxAgeMs: 1000, WaitFor: []string{"g"}})
+	r.m.rules = append(r.m.rules, &pb.RetentionRule{Name: "scans*", IsPrefix: true, MaxAgeMs: 2000, Ambiguous: true})
+	for _, step := range []struct {
+		force bool
+		want  pb.Code
+	}{{false, pb.Code_CODE_REFUSED}, {true, 0}} {
+		command := request(&pb.RetentionRule{Name: "scans*", IsPrefix: true, MaxAgeMs: 2000, Force: step.force})
+		command.Stamp = r.must(&pb.StampRequest{}).GetStamp().GetStamp()
+		if failure := r.do(command)[0].GetError(); failure.GetCode() != step.want {
+			t.Errorf("with force=%v it gave %v", step.force, failure)
+		}
+	}
+}
