@@ -34,7 +34,7 @@ With no zone, a client asks the kernel for its connection's round trip. Only if 
 **Dialling** (`dial/plan.go`). Every new connection begins as the standby, and only the first rule makes it active. So no handshake is thrown away when the old door recovers, and no search needs a grace period or a
 door with a leader. A client with no door that works dials in rounds. Each handshake triples the pause before the next, which is cut short while a lease is running out.
 
-A client whose appends go as datagrams keeps no standby, unless its door is slow to answer probes.
+A client whose appends go as datagrams keeps no standby, unless its door is slow to answer probes, or it is in a crowd and [no second door answers a datagram](bugs/crowd-is-suspended-if-only-its-dead-gateway-took-udp.md).
 
 **Python and TypeScript** have the same three rules. Their standby is one connection, which after a move carries renewals too for up to 5 s, so that the second is dialled at leisure.
 Node cannot ask the kernel for a round trip, so it takes the least of three timings.

@@ -240,7 +240,7 @@ func (c *Chooser) askConnection(h *horizon) {
 	switch doubtAt := p.silentSince.Add(c.pathTrip() + reprobeAfter*time.Duration(2-min(p.debt/failureDebt, 1))); {
 	case w.arrivedUpTo >= p.silentSince && prompt:
 		if h.reached(w.arrivedUpTo.Add(max(2*w.trip, reprobeAfter/2))) && h.reached(doubtAt) {
-			c.leavePath()
+			c.LeavePath()
 		}
 	case !w.probing && h.reached(c.affordProbeAt(max(doubtAt, w.probedAt.Add(ProbeTimeout)), w.probedAt)):
 		c.probe()
@@ -250,12 +250,12 @@ func (c *Chooser) askConnection(h *horizon) {
 
 func (c *Chooser) leavePathIfLossy() {
 	if p := &c.path; p.open && p.debt > mostDebt && (!c.ConnectionFailed() || p.own && c.Door() != Silent) {
-		c.leavePath()
+		c.LeavePath()
 	}
 }
 
-// leavePath has the connection take over, and datagrams tried again later.
-func (c *Chooser) leavePath() {
+// LeavePath has the connection take over, and datagrams tried again later.
+func (c *Chooser) LeavePath() {
 	c.backOff()
 	c.opening.proven = false
 	c.ReplacePath()

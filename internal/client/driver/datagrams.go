@@ -62,5 +62,9 @@ func (d *Driver) onNotice(n datagram.Noticed) {
 func (d *Driver) onDatagram(about datagram.Renewal, response *pb.Response) {
 	d.Lock()
 	defer d.Unlock()
+	if about.Number == 0 {
+		d.doors.SecondDoorAnswered()
+		return
+	}
 	d.Core.CopyAnswered(about.Secret, about.Number, response)
 }

@@ -74,6 +74,8 @@ func (h doorHost) PathDoor() string {
 	return h.paths.link.Addr
 }
 
+func (h doorHost) RenewAt(addr string, r *pb.RenewRequest) { h.connection.datagrams.SendTo(addr, r) }
+
 func (h doorHost) Moved(from, to, why string) {
 	go h.cfg.Logger.Debug("driftproof: moved to another door", "from", from, "to", to, "why", why)
 }

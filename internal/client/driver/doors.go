@@ -31,6 +31,8 @@ type DoorHost interface {
 	// PathDoor returns the address of the door at which a path is open, or "".
 	PathDoor() string
 	Moved(from, to, why string)
+	// RenewAt sends a renewal to a door as a datagram. Any answer to one with the number 0 goes to Doors.SecondDoorAnswered.
+	RenewAt(addr string, r *pb.RenewRequest)
 }
 
 // Doors carries out what the chooser and the Finder decide about a client's connections. Every new one begins as the standby.
@@ -49,6 +51,7 @@ type Doors struct {
 	replan          bool // the Finder may have a new step, though the need is the same
 	needsPass       bool // no datagram counts until a connection has brought one
 	onTrial         bool // the next Wake ends the standby's trial
+	second          secondDoor
 }
 
 // NewDoors returns those of a client with no connection yet.
@@ -88,6 +91,7 @@ func (o *Doors) Mind() {
 	if o.standby != nil && (o.active == nil || o.judge.ShouldFailOver() || o.judge.StandbyPassed()) {
 		o.promote()
 	}
+	o.askSecondDoor()
 	if need, expiring := o.needed(), o.judge.IsExpiring(); need != o.need || expiring != o.expiring || o.replan {
 		o.need, o.expiring, o.replan = need, expiring, false
 		o.plan()
@@ -97,6 +101,8 @@ func (o *Doors) Mind() {
 func (o *Doors) needed() dial.Need {
 	c := o.judge
 	switch works := o.active != nil && !c.HasLeftConnection() && (c.Door() == chooser.Well || o.standby != nil && c.Standby() == chooser.Well); {
+	case works && c.DatagramsPass() && o.second.isInDoubt():
+		return dial.NeedStandbyLater
 	case works && (c.DatagramsPass() || o.core.AwaitsFirstSession()): // datagrams change doors with no handshake, and a session brings the pass
 		return dial.NeedNothing
 	case works && c.DatagramsFailed():
@@ -186,7 +192,7 @@ func (o *Doors) promote() {
 			o.finder.Eject(old, failures[c.Door()])
 		}
 		// A backlog would take the link from its own copies. And two doors that are stuck must not keep the client from a third.
-		if o.host.HasUnwritten(old) || c.Door() == chooser.CutOff || old.Addr == next.Addr || why == "" && c.DatagramsPass() {
+		if o.host.HasUnwritten(old) || c.Door() == chooser.CutOff || old.Addr == next.Addr || why == "" && c.DatagramsPass() && !o.second.isInDoubt() {
 			o.host.HangUp(old)
 			old = nil
 		} else {
@@ -195,6 +201,9 @@ func (o *Doors) promote() {
 	}
 	if o.addr != "" {
 		o.host.Moved(o.addr, next.Addr, cmp.Or(why, "it ranks first"))
+	}
+	if why != "" && o.second.isInDoubt() && o.host.PathDoor() == o.addr && o.addr != next.Addr { // no other door is likely to open a path
+		c.LeavePath()
 	}
 	o.host.CancelDials()
 	o.active, o.addr = next, next.Addr

@@ -73,7 +73,7 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 			path, reply, _ = o.Accept(datagram.NewKey(), 0)
 		} else if p.barred.Load() && d.condition == well {
 			reply = datagram.Notice(p.ticket, nil, 0)
-		} else if copied, err := p.Open(packet[:n]); err == nil && p.copies.Load() && d.condition == well {
+		} else if copied, err := p.Open(packet[:n]); err == nil && (p.copies.Load() || copied.Renew.GetNumber() == 0) && d.condition == well {
 			reply = copied.Reply(wire.AppendMessage(nil, respond(new(pb.Request))))
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
 			if request.IsPiece() {

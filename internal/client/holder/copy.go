@@ -56,6 +56,14 @@ func (s *Session) sendCopy(r *pb.RenewRequest) {
 	}
 }
 
+// EmptyRenewal returns one with the number 0, which the service refuses and which changes nothing. It is nil if no session is open.
+func (c *Core) EmptyRenewal() *pb.RenewRequest {
+	if len(c.sessions) == 0 || c.sessions[0].phase != open {
+		return nil
+	}
+	return &pb.RenewRequest{Session: c.sessions[0].id}
+}
+
 // CopyAnswered takes an authenticated answer to a copy. The renewal itself is still awaited, since that judges the client's door.
 func (c *Core) CopyAnswered(secret wire.Secret, number uint64, response *pb.Response) {
 	s := c.bySecret[secret]

@@ -114,6 +114,15 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 	s.sendTo(s.doorFor(try), s.pass.sealRequest(r))
 }
 
+// SendTo sends a renewal to a door of the caller's choice, without blocking.
+func (s *Sender) SendTo(addr string, r *pb.RenewRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pass != nil && s.ctx.Err() == nil {
+		s.sendTo(addr, s.pass.sealRequest(r))
+	}
+}
+
 func (s *Sender) sendTo(addr string, packet []byte) {
 	to, now := s.routes[addr], s.config.Clock.Now()
 	if to == nil || to.askedAt != nil && now.Sub(*to.askedAt) >= mostSilence {

@@ -84,6 +84,11 @@ func (c *goClient) sendCopy(r *pb.RenewRequest, try int) {
 	})
 }
 
+// RenewAt implements driver.DoorHost.
+func (c *goClient) RenewAt(addr string, r *pb.RenewRequest) {
+	c.renewAt(c.doorAt[addr], r, func(packet) { c.do(c.doors.SecondDoorAnswered) })
+}
+
 func (c *goClient) renewAt(d *door, r *pb.RenewRequest, take func(packet)) {
 	if c.hasUDP {
 		c.add(Renewals, 1)
