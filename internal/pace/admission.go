@@ -22,6 +22,8 @@ const (
 	renewalsForAWorker = 20
 	// A worker that must wait asks again after this long at least, and at most. Together they ask once for each renewalsForAWorker.
 	leastWait, mostWait = 2 * time.Second, wire.LongestPostponement
+	// So many seconds of a queue show whether more work is being done.
+	fillingFor = 3
 	// Loads are averaged over about usualSeconds, and one is more than another by the factor moreWork.
 	usualSeconds, moreWork = 10, 1.1
 )
@@ -104,6 +106,12 @@ func (a *Admission) Close() {
 // Overloaded reports whether the door's queue comes from load. One that comes from a slow leader does not go with more work done than before.
 func (a *Admission) Overloaded() bool {
 	return a.queuedFor > 0 && a.withQueue > moreWork*a.calm
+}
+
+// Filling reports whether renewals that have just taken so long show the start of an overload. Only some seconds tell that from a slow leader,
+// and a handover meanwhile would have a busy door send all its renewals again.
+func (a *Admission) Filling(took time.Duration) bool {
+	return a.busy && a.queuedFor < fillingFor && took-a.quickest > longQueue
 }
 
 // Slower reports whether renewals should come as seldom as is safe.

@@ -218,3 +218,16 @@ func TestADoorWithManyRenewalsAcceptsLastBeforeItHasAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyDoorPutsTheFirstSecondsOfAQueueDownToLoad(t *testing.T) {
+	const late = 2 * longQueue
+	var busy, idle Admission
+	busy.pass(usualSeconds, Load{Cores: 1, Renewals: 2000, Quickest: soon})
+	idle.pass(usualSeconds, Load{Cores: 1, Renewals: 200, Quickest: soon})
+	if !busy.Filling(late) || busy.Filling(soon) || idle.Filling(late) {
+		t.Errorf("a late answer is put down to load: %v, a prompt one: %v, and one at an idle door: %v", busy.Filling(late), busy.Filling(soon), idle.Filling(late))
+	}
+	if busy.pass(fillingFor, Load{Cores: 1, Renewals: 2000, Quickest: late}); busy.Filling(late) {
+		t.Error("a slow leader would never hand over")
+	}
+}

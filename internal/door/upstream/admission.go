@@ -101,6 +101,9 @@ func (a *admission) noteAnswer(took time.Duration) {
 	if a.quickest == 0 || took < a.quickest {
 		a.quickest = max(took, 1)
 	}
+	if a.core.Filling(took) {
+		a.overloaded.Store(true)
+	}
 }
 
 // putOff has a confirmation ask for the next renewal as late as is safe.
