@@ -211,9 +211,11 @@ func TestAServerWithNoRoomKeepsTheLogThatHasTheLastCopy(t *testing.T) {
 	}
 }
 
-func TestAServerWithNoRoomTakesASnapshotOnceItHasReadTheObject(t *testing.T) {
+// It cannot read the object itself, as if it had missed the archive's address.
+func TestAServerWithNoRoomTakesASnapshotOnceAPeerHasReadTheObject(t *testing.T) {
 	c, away, _ := lagBehindAnObject(t, false)
 	c.dropBundles(c.holders[:2])
+	c.options.Bucket = archive.Folder{FS: disk.Dir(t.TempDir())}
 	c.startOnFullDisk(away)
 	c.stop(c.holders[0])
 	_, err := c.client.Admin().Trim(c.ctx, streamName(0), 1) // which needs its vote

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A node may take an archived run's index or name at any time, from the archive, a peer or its ledger. This file alone says when the
@@ -71,13 +72,27 @@ func (s *set) readObjectsBack() {
 			r := s.nextToReadBack(failedAt)
 			if !r.Archived {
 				return
-			} else if s.archiver.ReadBack(s.ctx, r) == nil {
+			} else if s.archiver.ReadBack(s.ctx, r) == nil || s.short.Load() && s.peerReadsBack(r) {
 				s.noteReadBack(r.Info)
 			} else {
 				failedAt[r.Info] = s.cfg.Clock.Now()
 			}
 		}
 	})
+}
+
+// peerReadsBack has the peers try an object in turn. A server whose log cannot go on may not know where the archive is.
+func (s *set) peerReadsBack(r catalog.Run) bool {
+	return s.peersReadBack() && slices.ContainsFunc(s.watcher.peersUpFirst(), func(peer *pb.Member) bool {
+		node := Dial(s.cfg.Net, s.cfg.Clock, &pb.SetMember{Id: peer.GetId(), PeerAddr: peer.GetPeerAddr()})
+		defer node.Close()
+		_, err := node.ReadBack(s.ctx, s.id, r.After, r.Through)
+		return err == nil
+	})
+}
+
+func (s *set) peersReadBack() bool {
+	return s.cfg.Net != nil && s.cfg.Net.Versions().Current() >= version.V8
 }
 
 // nextToReadBack goes by the peers' names only on a disk that is short of space, which may never have the room for an index.

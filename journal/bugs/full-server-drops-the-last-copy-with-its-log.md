@@ -21,6 +21,9 @@ A full disk was excused from that rule in three places, so that its log could go
 The missing rule is that **lack of room changes nothing about what replaces a copy.** Reading an object takes no room, and needs only its name. So a node that is short of space reads the objects that its peers name, and all three places now ask `replacedThrough`.
 A server that can neither copy the entries nor find them elsewhere keeps its log, refuses a snapshot, and says why. Copying may now use half of the reserve, since the log goes right afterward.
 
+An independent test found a cycle in that. A server that had missed `archive attach` or `archive move` could learn the address only from the snapshot that it refused. The same holds for a log that cannot go on.
+So a node that is short of space and fails to read an object now asks its peers to read it. Learning the address from the snapshot would not have helped the second case.
+
 ## Cost
 
 A node with a full disk and bundles of archived runs frees them only once it has read those objects, so it waits while the archive is down. If the object is lost, the server's log can fill its disk, and it then stops following until it has more room.
@@ -28,4 +31,4 @@ The other servers go on meanwhile.
 
 ## Test
 
-`TestAServerWithNoRoomKeepsTheLogThatHasTheLastCopy` in `internal/server`. `TestAServerWithNoRoomTakesASnapshotOnceItHasReadTheObject` shows that a sound object holds nothing up. `TRUST_INDEX` is the flaw in `models/kept.pml`.
+`TestAServerWithNoRoomKeepsTheLogThatHasTheLastCopy` in `internal/server`. `TestAServerWithNoRoomTakesASnapshotOnceAPeerHasReadTheObject` shows that a sound object holds nothing up. `TRUST_INDEX` is the flaw in `models/kept.pml`.
