@@ -153,7 +153,7 @@ func replaceBesideDamage(t *testing.T, onStorageNodes bool) (c *historyCluster, 
 		c.removeDead(former)
 	}
 	c.awaitObjectInStatus(object) // which a member reads once the node has left
-	c.check(c.write(400)) // which seals some windows
+	c.check(c.write(400))         // which seals some windows
 	return c, former
 }
 
