@@ -23,6 +23,9 @@ A *straggler* is a renewal that comes after two thirds of its lease, and has ski
 Each straggler excuses silence for a tenth of its lease. One session can earn that only once in two thirds of a lease, so it takes seven to keep an excuse going.
 In a fleet of over 1,000 each counts for less, so that it takes 0.7% of them. Fleets under 100 have no stragglers, as they have no grace.
 
+An independent test then had nine sessions of one tenant delay every takeover by 30 s, for as long as it liked and with no sign. So a straggler now speaks for its own key's sessions, and for the others
+only if the straggler before it had another key. A fleet with one key and one with a key for each worker are both covered.
+
 A door that has spent half of the last second resting between connections says so in its probes, and the leader's ticks repeat it. The excuse is thus in the very entry that could end a session.
 
 An excuse lasts for at most 3 s. A session whose deadline passes meanwhile is looked at again when the excuse ends, until it is 30 s overdue. Recalls wait too, within their bound of six lease times.
@@ -52,7 +55,7 @@ It lost 418, 547 and 1,598 leases before, and none in two runs after. Each run h
 ## What it costs, and what is left
 
 - While thousands of newcomers wait at closed doors, a dead worker's shards moved after 43 s, in place of 16. A door cannot tell a newcomer from a worker that returns.
-- Seven sessions, or 0.7% of the fleet, that are nearly lost again and again delay every takeover by up to 30 s. That may be a very bad link, or a client that does it on purpose.
+- About a dozen sessions that are nearly lost again and again delay their key's takeovers by up to 30 s, and everybody's if they have two keys. That may be a very bad link, or a client that does it on purpose.
 - Stragglers are evidence and not proof. A few workers that alone are held up, at doors that are open, still lose their leases.
 - With 30,000 workers in `last-udp-dies` the handshakes took over 40 s, and 432 sessions reached the bound.
 - A session has one more number in memory and in a snapshot. A tick grows only while there are obstacles.

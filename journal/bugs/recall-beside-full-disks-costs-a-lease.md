@@ -15,6 +15,7 @@ A release waits for its appends. The clients ask for no more time while a set re
 ## Fix
 
 From version 8, the leader's ticks name the sets that take no appends. A recall of a shard in such a set is enforced only one lease time after the last of those ticks. No client changes.
+An independent test found that the time was cut short if the set was drained instead, so a set that takes over a slot now inherits it.
 
 We could also have begun no recall meanwhile, but that leaves out those that are under way. A paused pool's recalls do not wait, so that an operator can still delete a pool to make room.
 
@@ -24,4 +25,4 @@ A handler that hangs keeps a recalled shard for as long as its set is stopped. N
 
 ## Test
 
-`TestARecallWaitsWhileItsSetTakesNoAppends` in `internal/authority/state`, `TestFullDisksAreAnObstacle` in `internal/authority/replica`, and the scenario, which now passes.
+`TestARecallWaitsWhileItsSetTakesNoAppends` and `TestARecallKeepsItsTimeWhenItsStoppedSetIsDrained` in `internal/authority/state`, `TestFullDisksAreAnObstacle` in `internal/authority/replica`, and the scenario, which now passes.

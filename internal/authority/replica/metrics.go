@@ -80,6 +80,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		}
 		m.Counter("service_time_seconds_total", "Time counted toward the end of leases.", uint64(t.ServiceTime.Seconds()))
 		m.Flag("grace", "1 while nearly the whole fleet is silent and service time stands still.", t.InGrace)
+		m.Flag("expiries_wait", "1 while silent sessions are kept for up to 30 s more, because healthy workers are being held up.", t.Excusing)
 		m.Gauge("sessions", "Open sessions.", float64(t.Sessions))
 		m.Gauge("sessions_suspended", "Sessions whose renewal is overdue: their holders are suspended, or soon will be.", float64(t.Overdue))
 		m.Counter("sessions_expired_total", "Sessions that ended for want of a renewal.", t.Expired)

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -24,7 +26,11 @@ const (
 
 // excuses are in service time.
 type excuses struct {
-	silenceUntil time.Duration
+	// silenceUntil is for all sessions, and keySilenceUntil for those of one key. A tenant can make its own sessions straggle, so
+	// a straggler speaks for the others only if the one before it, whose key is lastKey, had another.
+	silenceUntil    time.Duration
+	keySilenceUntil map[uint64]time.Duration
+	lastKey         uint64
 	// stoppedAt has, by set, the last tick at which it took no appends, or 0.
 	stoppedAt []time.Duration
 }
@@ -35,9 +41,44 @@ func (e *excuses) noteObstacles(o wire.Obstacles, now time.Duration) {
 		e.silenceUntil = now + excuseLasts
 	}
 	for _, set := range o.StoppedSets {
-		e.stoppedAt = append(e.stoppedAt, make([]time.Duration, max(int(set)+1-len(e.stoppedAt), 0))...)
-		e.stoppedAt[set] = now
+		e.noteStopped(set, now)
 	}
+}
+
+func (e *excuses) noteStopped(set byte, at time.Duration) {
+	e.stoppedAt = append(e.stoppedAt, make([]time.Duration, max(int(set)+1-len(e.stoppedAt), 0))...)
+	e.stoppedAt[set] = max(e.stoppedAt[set], at)
+}
+
+// followSlots keeps the time that a recall has left when its shard leaves a stopped set. from is nil if set 0 had all slots.
+func (e *excuses) followSlots(from, to []byte) {
+	for slot, set := range to {
+		was := 0
+		if from != nil {
+			was = int(from[slot])
+		}
+		if was < len(e.stoppedAt) && e.stoppedAt[was] > 0 {
+			e.noteStopped(set, e.stoppedAt[was])
+		}
+	}
+}
+
+func (e *excuses) silenceOf(s *session) time.Duration {
+	return max(e.silenceUntil, e.keySilenceUntil[s.key])
+}
+
+// excusedKeys returns, in order, those whose own stragglers excuse their silence.
+func (e *excuses) excusedKeys(now time.Duration) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.keySilenceUntil)), func(key uint64) bool { return e.keySilenceUntil[key] <= now })
+}
+
+func (e *excuses) excuseAnySilence(now time.Duration) bool {
+	for _, until := range e.keySilenceUntil {
+		if now < until {
+			return true
+		}
+	}
+	return now < e.silenceUntil
 }
 
 // noteStraggler precedes a renewal that counts. A worker that was paused, or that renews seldom, has skipped no number.
@@ -50,7 +91,14 @@ func (m *Machine) noteStraggler(s *session, number uint64) {
 	if now < m.deadline(s) {
 		more = more * stragglerFleet / time.Duration(max(fleet, stragglerFleet))
 	}
-	m.excuses.silenceUntil = min(max(m.excuses.silenceUntil, now)+more, now+excuseLasts)
+	e, later := &m.excuses, func(until time.Duration) time.Duration { return min(max(until, now)+more, now+excuseLasts) }
+	if e.lastKey != 0 && e.lastKey != s.key {
+		e.silenceUntil = later(e.silenceUntil)
+	}
+	if e.keySilenceUntil[s.key] == 0 {
+		maps.DeleteFunc(e.keySilenceUntil, func(_ uint64, until time.Duration) bool { return until <= now })
+	}
+	e.keySilenceUntil[s.key], e.lastKey = later(e.keySilenceUntil[s.key]), s.key
 }
 
 // endsAt is the session's deadline, unless an excuse has put that off.
@@ -58,8 +106,8 @@ func (m *Machine) endsAt(s *session) time.Duration { return max(m.deadline(s), s
 
 // excuseSilence puts off the end of an edited session whose deadline has passed, by maxGrace in all.
 func (m *Machine) excuseSilence(s *session) {
-	if now := m.clock.now; m.deadline(s) <= now && now < m.excuses.silenceUntil && m.mayWrite(s) {
-		s.excusedUntil = min(m.excuses.silenceUntil, m.deadline(s)+maxGrace)
+	if now := m.clock.now; m.deadline(s) <= now && now < m.excuses.silenceOf(s) && m.mayWrite(s) {
+		s.excusedUntil = min(m.excuses.silenceOf(s), m.deadline(s)+maxGrace)
 	}
 }
 
@@ -69,8 +117,10 @@ func (m *Machine) excuseSilence(s *session) {
 // nobody else could use the shard meanwhile. An operator who pauses the pool does not wait for that.
 func (m *Machine) excuseRecall(h *holding, t timer) bool {
 	lease := h.session.lease
-	by := max(min(m.excuses.silenceUntil-t.at, longestFlush*lease-t.extended), 0)
-	t.at, t.extended = t.at+by, t.extended+by
+	if until := m.excuses.silenceOf(h.session); until > m.clock.now {
+		by := min(until-t.at, longestFlush*lease-t.extended)
+		t.at, t.extended = t.at+by, t.extended+by
+	}
 	if set, at := int(new(m.router()).setOf(t.shard)), m.excuses.stoppedAt; set < len(at) && at[set] > 0 && h.pool != nil && h.pool.active() {
 		t.at = max(t.at, at[set]+lease)
 	}
@@ -82,16 +132,26 @@ func (m *Machine) excuseRecall(h *holding, t timer) bool {
 }
 
 func (m *Machine) appendExcuses(b []byte) []byte {
-	b = varint.Append(b, uint64(m.excuses.silenceUntil), uint64(len(m.excuses.stoppedAt)))
-	for _, at := range m.excuses.stoppedAt {
+	e, keys := &m.excuses, m.excuses.excusedKeys(m.clock.now)
+	b = varint.Append(b, uint64(e.silenceUntil), e.lastKey, uint64(len(keys)))
+	for _, key := range keys {
+		b = varint.Append(b, key, uint64(e.keySilenceUntil[key]))
+	}
+	b = varint.Append(b, uint64(len(e.stoppedAt)))
+	for _, at := range e.stoppedAt {
 		b = varint.Append(b, uint64(at))
 	}
 	return b
 }
 
 func (ld *loader) readExcuses() {
-	d, e := ld.from, &ld.excuses
-	e.silenceUntil = time.Duration(d.upTo(uint64(ld.clock.now + excuseLasts)))
+	d, e, latest := ld.from, &ld.excuses, uint64(ld.clock.now+excuseLasts)
+	e.silenceUntil, e.lastKey = time.Duration(d.upTo(latest)), d.any()
+	for n, last := d.count(), uint64(0); n > 0 && d.ok(); n-- {
+		key, until := d.any(), time.Duration(d.upTo(latest))
+		d.require(until > ld.clock.now && (key > last || len(e.keySilenceUntil) == 0), "an excuse is not valid")
+		e.keySilenceUntil[key], last = until, key
+	}
 	for range d.upTo(sets.Max + 1) {
 		e.stoppedAt = append(e.stoppedAt, time.Duration(d.upTo(uint64(ld.clock.now))))
 	}

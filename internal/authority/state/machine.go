@@ -164,6 +164,7 @@ func New(g *pb.Genesis) *Machine {
 		version:      wire.FirstEntryVersion,
 		drift:        defaultDriftPPM,
 		clock:        serviceClock{grace: maxGrace},
+		excuses:      excuses{keySilenceUntil: map[uint64]time.Duration{}},
 		names:        newNames(),
 		sessionTable: newSessionTable(),
 		poolTable:    poolTable{poolsBy: map[string]*pool{}},

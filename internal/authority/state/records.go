@@ -277,7 +277,7 @@ func (ld *loader) readSession(at sessionID) *session {
 		d.require(!s.ended || !s.called(), "a session that has ended has a roll call")
 	}
 	if d.version >= 8 {
-		s.excusedUntil = time.Duration(d.upTo(uint64(ld.excuses.silenceUntil)))
+		s.excusedUntil = time.Duration(d.upTo(now + uint64(excuseLasts)))
 	}
 	s.log.forgotten = d.count()
 	for n := d.count(); n > 0 && d.ok(); n-- {

@@ -24,6 +24,7 @@ func (m *Machine) balanceSlots() {
 	}
 	if !slices.Equal(next.Sets, m.slotOwners()) {
 		m.noteDrained(next.Sets)
+		m.excuses.followSlots(m.slotOwners(), next.Sets)
 		m.owners, m.out.Sets = append(m.owners, next), true
 	}
 }

@@ -17,6 +17,7 @@ type Stats struct {
 	Index       uint64 // of the last entry applied
 	ServiceTime time.Duration
 	InGrace     bool    // service time stands still because the fleet is silent
+	Excusing    bool    // the sessions of some key, or of all, do not end for their silence
 	Drift       float64 // the bound, such as 0.1
 
 	Sessions  int
@@ -30,10 +31,10 @@ type Stats struct {
 	Totals
 }
 
-// Stats takes constant time.
+// Stats takes no time for each session or shard.
 func (m *Machine) Stats() Stats {
-	return Stats{Index: m.index, ServiceTime: m.clock.now, InGrace: m.clock.inGrace(), Drift: float64(m.drift) / million,
-		Sessions: len(m.bySecret), Overdue: m.overdue, OddClocks: m.oddClocks,
+	return Stats{Index: m.index, ServiceTime: m.clock.now, InGrace: m.clock.inGrace(), Excusing: m.excuses.excuseAnySilence(m.clock.now),
+		Drift: float64(m.drift) / million, Sessions: len(m.bySecret), Overdue: m.overdue, OddClocks: m.oddClocks,
 		Shards: m.LivingShards(), Held: m.leases, Waiters: m.waiters, Failing: m.failingShards(), Totals: m.totals}
 }
 
