@@ -109,10 +109,18 @@ since the pause does its job. So did the lower threshold for closing a door. We 
 | Asking for fewer renewals | 8, 240, 200, 0, 0, 40, and up to a quarter fewer events | 165 to 173 |
 | Gathering behind an overdue answer | 104, 0, 56, 0, 0, 0 | 116 to 135 |
 
+The trial replaced the slow growth of the distance and the bound on a pause without loss, and took two constants for their two. [The hurry at a lease's end](bugs/slow-answers-leave-too-few-renewals.md) and
+[the timing of far doors](bugs/fleet-with-no-zone-spreads-unevenly.md) added one each, so **there are again no fewer.** We hoped that the hurry would make three older rules needless, and took each out.
+
+| Taken out | What happened |
+| --- | --- |
+| The earlier hurry at a door that shows no load | Beside stuck gateways, 24 of a crowd's 400 sessions ended, against none |
+| The quicker renewals at a long pause | With room for a fifth of the packets, two of three seeds had suspensions, against none |
+| The patience at a long pause | With a queue of 15 ms the p99 was 3.9 to 6.0 s, against 3.0 to 4.1 |
+
 ## What is left
 
-- A link with a queue of under 20 ms shows only losses. The clients then go over to TCP and dial, and wait about 2 s.
+- A link with a queue of under 20 ms shows only losses. The clients then go over to TCP and dial, and wait about 3 s.
 - A link that cannot carry the events' bytes [still suspends leases](bugs/link-too-thin-for-the-bytes-costs-more-leases.md).
 - A longer route, or new jitter, slows a client for a trial.
 - A client that sends no appends learns nothing of its link.
-- Counting a session's silence only while the doors were listening is not begun.

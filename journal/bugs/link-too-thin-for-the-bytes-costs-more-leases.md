@@ -46,6 +46,21 @@ We had first tried ending it while a session is short of time, which is [a patch
 
 Its gain is within the noise, and it does not close the gap, so we left it out. It hardly changed the simulation of a link that is short of packets. Patience that costs no allowance has had only one run.
 
+We then thinned two machines of one cluster at once, five times in a run, of which one had the client of 0.7.0. The figures are lost leases. The rows before the last had patience at any pause.
+
+| The other machine's client | 0.7.0 | That one |
+| --- | --- | --- |
+| Hurries at the end, with two copies | 77 | 107 |
+| With one, and tries a second apart before that | 39, 88, 82 | 40, 112, 63 |
+| The same, and holds appends back behind a late renewal | 81 | 92 |
+| Today's, at nodes that [excuse silence](../excuses.md) | 0, 0 | 0, 0 |
+
+So no variant clearly beat the old client. That no lease is lost now is the servers' doing, and we have not compared today's client at nodes that excuse nothing. About half of the workers are still suspended.
+
+## Cost
+
+A link with a queue of only 15 ms gains less. In three seeds its p99 is 3.0 to 4.1 s, against 1.9 to 3.2 with patience at any pause, and about 7 in 0.7.0. Letting a short pause only keep the client on its path gave 2.8 to 3.7, and we left that out.
+
 ## Test
 
 `TestAShortPauseForItsLinkCostsAClientNoRenewals` in `internal/client/holder`. No test counts the leases.
