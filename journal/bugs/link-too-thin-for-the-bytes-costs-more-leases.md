@@ -55,7 +55,18 @@ We then thinned two machines of one cluster at once, five times in a run, of whi
 | The same, and holds appends back behind a late renewal | 81 | 92 |
 | Today's, at nodes that [excuse silence](../excuses.md) | 0, 0 | 0, 0 |
 
-So no variant clearly beat the old client. That no lease is lost now is the servers' doing, and we have not compared today's client at nodes that excuse nothing. About half of the workers are still suspended.
+So no variant clearly beat the old client. That no lease is lost at version 8 is the servers' doing, and about half of the workers are still suspended.
+
+**At version 7 the gap is still there, and is a known issue.** At nodes of 0.7.0, an independent test of the fix lost 55, 52 and 46 leases with today's client, against 36, 24 and 39. We then made one run each there.
+
+| Today's client | 0.7.0 | That one |
+| --- | --- | --- |
+| Without the hurry, or the dial to a server | 49 | 120 |
+| Without the pause of its own, or that dial | 74 | 102 |
+| Without all three | 82 | 109 |
+| With no dial while its door takes over 0.5 s to answer a probe | 102 | 84 |
+
+So the patience was not the whole cause. The handshakes of some 140 dials may fill much of that link, and the last row is the lead to follow. It is not safe as it stands, since a door that is slow and then silent would never be left.
 
 ## Cost
 
@@ -63,4 +74,4 @@ A link with a queue of only 15 ms gains less. In three seeds its p99 is 3.0 to 4
 
 ## Test
 
-`TestAShortPauseForItsLinkCostsAClientNoRenewals` in `internal/client/holder`. No test counts the leases.
+`TestAShortPauseForItsLinkCostsAClientNoRenewals` in `internal/client/holder`. `TestKnownBugALinkTooThinForTheBytesCostsLeasesBeforeUpgradeFinish` in `stormsim` shows the lost leases at version 7, but does not compare the two clients.

@@ -32,7 +32,7 @@ Tries a second apart from the first late one on gained no session here, and let 
 
 ## Cost
 
-An overload whose word has not reached a worker gets up to 18 more packets from it. Such a collapse is somewhat deeper in the simulation, but no seed lost a lease. Chance can still take every try.
+An overload whose word has not reached a worker gets up to 18 more packets from it. Such a collapse is somewhat deeper in the simulation. Chance can still take every try.
 
 ## Test
 

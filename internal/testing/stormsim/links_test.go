@@ -3,6 +3,8 @@ package stormsim
 import (
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestRecalledLeasesAreReleasedBehindAFullUplink(t *testing.T) {
@@ -47,6 +49,19 @@ func TestWorkersThatFillTheirOwnLinkSlowDownAndKeepTheirLeases(t *testing.T) {
 		m.unless(withoutUDP == 1 || after.Waits.Quantile(0.99) <= 100*time.Millisecond, "7 s later the p99 is %v", after.Waits.Quantile(0.99))
 		m.fail(t)
 	}
+}
+
+// Version 8 excuses the workers' silence.
+func TestKnownBugALinkTooThinForTheBytesCostsLeasesBeforeUpgradeFinish(t *testing.T) {
+	t.Parallel()
+	var m misses
+	for seed := uint64(1); seed <= 5 && len(m) == 0; seed++ {
+		config := storm(t, "full-link", 2400, 72_000, 8)
+		config.ThinLink.Packets /= 4
+		config.Seed, config.Version, config.StopIf = seed, version.V7, stopIfAny(Expiries)
+		m.none(run(t, config), Expiries)
+	}
+	m.expect(t, "at version 7, workers whose link cannot carry their bytes lose leases")
 }
 
 func TestAFarLinkWithRoomSlowsNobody(t *testing.T) {

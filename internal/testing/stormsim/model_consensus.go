@@ -1,6 +1,7 @@
 package stormsim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,7 +50,7 @@ func (w *world) newServer(id uint64, members []*pb.Member, on *machine) (*server
 	s := &server{process: on.newProcess(ServerCPU), id: id, peers: map[uint64][2]*pipe{}}
 	random := rand.New(rand.NewPCG(w.rand.Uint64(), id))
 	fs, first := disk.NewMem(random), state.New(&pb.Genesis{})
-	first.BeginAt(version.Newest)
+	first.BeginAt(cmp.Or(w.config.Version, version.Newest))
 	if err := consensus.Found(fs, nil, members, state.Origin, writerOf(first.BeginSnapshot())); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	Costs Costs
 	// Lease is 10 s by default.
 	Lease time.Duration
+	// Version is the cluster's, or 0 for the newest.
+	Version uint8
 	// Cold says that the first step's workers start with it. Otherwise they have settled before, while the nodes had cores to spare.
 	Cold bool
 	// WithoutUDP is the share of the workers whose datagrams are blocked.
