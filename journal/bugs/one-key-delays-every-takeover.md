@@ -19,6 +19,7 @@ They excuse the sessions of their own key, and the others only when stragglers o
 ## Cost
 
 A small tenant beside a large one that straggles is covered only by its own stragglers and the doors' word. A tenant with two keys can still delay the others.
+So can one that has 90% of all sessions, by the grace period, but only for a tenth of the time.
 
 ## Test
 
