@@ -141,6 +141,7 @@ Each row is four workers in one run, and none lost its lease.
 Two losses with a client of 0.6.0 remain a known issue. Each also needs other events under numbers that are taken, which the manual forbids.
 
 - Two of its producers use one id at the same time. Their publishes and look-ups are the same bytes, so one can take the answer that the other has earned. Only dropping the second row would end that, at the cost above.
-- It keeps the mark if its connection ends, or it writes a hello, between the two Welcomes. We have not seen that happen. Nothing that only 0.7.0 sends could prove more, since that client reads no further.
+- It keeps the mark if its connection ends, or it writes a hello, between the two Welcomes. That [did happen](bugs/program-of-0.6.0-that-retries-keeps-the-mark-of-0.7.0.md) while every refusal sent them, so a connection now gets them only once.
+  Nothing that only 0.7.0 sends could prove more, since that client reads no further. A second round with another mark would make it far rarer still, but would double the connections that 0.7.0 drops in a failover, and was not built.
 
 A marked client is refused as a stranger by a door of 0.7.0, which it meets only if a recovery takes the cluster back to version 7 and the nodes are then downgraded. It must then be restarted.

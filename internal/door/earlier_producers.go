@@ -19,6 +19,8 @@ const mostEarlierProducers = 1 << 16
 
 // earlierProducers is what such a client has published on one connection.
 type earlierProducers struct {
+	offeredMark bool // guarded by Door.mu
+
 	mu            sync.Mutex
 	recent, older map[inboxProducer]sentSoFar
 }

@@ -49,14 +49,18 @@ func appendFounding(b []byte, founding uint64) []byte {
 }
 
 // markIfLater has a client of 0.7.0 or 0.7.1 come back marked, so that only an earlier one reads what is sent afterward.
-// It reports false if the door cannot do that yet.
+// It reports false if the door cannot do that yet. Once is enough, and each time an earlier client has the mark for an instant.
 func (c *conn) markIfLater() bool {
 	c.door.mu.Lock()
 	defer c.door.mu.Unlock()
+	if c.earlier.offeredMark {
+		return true
+	}
 	w := c.door.currentWelcome()
 	if w.GetFounding() == 0 {
 		return false
 	}
+	c.earlier.offeredMark = true
 	c.out.Stage(wire.TypeWelcome, func(b []byte) []byte { return appendFounding(wire.AppendMessage(b, w), w.GetFounding()^foundingMark) })
 	c.out.Send(wire.TypeWelcome, func(b []byte) []byte {
 		return protowire.AppendString(protowire.AppendTag(wire.AppendMessage(b, w), doorNameField, protowire.BytesType), "\xff")

@@ -127,3 +127,23 @@ func TestAnEarlierClientsMarkOutlastsItsOtherConnections(t *testing.T) {
 	}
 	hello(7 ^ foundingMark).expect(wire.TypeError)
 }
+
+func TestAnEarlierClientIsOfferedTheMarkOnlyOnceOnAConnection(t *testing.T) {
+	r := newRig(t)
+	r.leads(r.servers[0], 9, []*pb.Epoch{firstEpoch}, 1)
+	c := r.greet()
+	r.until("the door can test the client", r.conns()[0].markIfLater)
+	if !r.conns()[0].markIfLater() {
+		t.Error("a second look-up cannot be refused")
+	}
+	c.send(wire.TypeProbe, nil)
+	marks := 0
+	for kind, body, err := c.frames.Next(); must(kind, err) != wire.TypeProbed; kind, body, err = c.frames.Next() {
+		if w := new(pb.Welcome); kind == wire.TypeWelcome && wire.ParseMessage(body, w) == nil && w.GetFounding() == 1^foundingMark {
+			marks++
+		}
+	}
+	if marks != 1 {
+		t.Errorf("the client was sent the mark %d times", marks)
+	}
+}

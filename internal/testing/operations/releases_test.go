@@ -53,6 +53,13 @@ func (c cluster) publishWith(program, producer, from, lines string) (string, err
 func TestAnEarlierCommandMayNotGoOnWithAUsedID(t *testing.T) {
 	c, earlier := startSets(t, local.Config{Servers: 1}), releases.At(t, releases.Commit060)
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	eventually(t, func() error { // a new id works, unless a busy machine makes the command change its connection before its last look-up
+		out, err := c.publishWith(earlier, c.issueProducer(t), "1", "a\nb\n")
+		if err != nil && !strings.Contains(out, "0.8.0 or later") {
+			t.Fatalf("a new id got %v: %s", err, out)
+		}
+		return err
+	})
 	for _, producer := range []string{"scans.csv", c.issueProducer(t)} {
 		first := c.command("publish", "in", "--producer", producer)
 		first.Stdin = strings.NewReader(longHeader + "a\nb\nc\nd\n")
