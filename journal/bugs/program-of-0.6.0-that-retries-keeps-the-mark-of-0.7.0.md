@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`TestAnEarlierClientIsOfferedTheMarkOnlyOnceOnAConnection` in internal/door, which fails without the fix.
+`TestAnEarlierClientIsOfferedTheMarkOnlyOnceOnAConnection` in internal/door, which fails without the fix. In four runs of the trial that found it, none of 80 programs had an event confirmed.
