@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -26,6 +27,8 @@ const (
 	keptPartBytes, leastPartBytes = 96 << 20, 128 << 10
 	// It drops a part that has not been read for this long.
 	keepPartFor = 5 * time.Second
+	// Once a page has waited this long for a part, pages read its bytes directly until it is here.
+	awaitPartFor = 3 * time.Second
 )
 
 // objectPart is a stretch of an object that is here or on its way.
@@ -35,6 +38,7 @@ type objectPart struct {
 	reach int64 // of the feed that asked for it
 
 	giveUp context.CancelFunc
+	late   atomic.Bool
 	done   chan struct{} // closed once data or err is set
 	data   []byte
 	err    error
@@ -233,23 +237,28 @@ func (o *scanning) askFor(ranges []byteRange, reach int64) {
 }
 
 // await returns a part once it is here, and nil for none. A page that stops waiting ends the request, which may hang, so that its repeat makes another.
+// Nobody repeats a page that is pushed, so it also gives none for a part that is late.
 func (o *scanning) await(p *objectPart) (*objectPart, error) {
 	if p == nil {
 		return nil, nil
 	}
-	if !wake.Fired(p.done) {
+	if !wake.Fired(p.done) && !p.late.Load() {
 		if err := turns.Aside(o.ctx, func() error {
+			waiting, stop := clock.WithTimeout(o.ctx, o.cfg.Clock, awaitPartFor)
+			defer stop()
 			select {
 			case <-p.done:
-			case <-o.ctx.Done():
-				p.giveUp()
+			case <-waiting.Done():
+				if p.late.Store(true); o.ctx.Err() != nil {
+					p.giveUp()
+				}
 			}
 			return o.ctx.Err()
 		}); err != nil {
 			return nil, refusedAside(err)
 		}
 	}
-	if errors.Is(p.err, context.Canceled) {
+	if !wake.Fired(p.done) || errors.Is(p.err, context.Canceled) {
 		return nil, nil
 	} else if p.err != nil {
 		return nil, p.err

@@ -148,6 +148,26 @@ func TestAPageThatIsAskedForAgainJoinsNoHungRequest(t *testing.T) {
 	must(t, page(second))
 }
 
+func TestAPageThatNobodyRepeatsPassesAHungRequest(t *testing.T) {
+	t.Parallel()
+	n, bucket := largeObject(t)
+	page := func(ctx context.Context) error {
+		c := newConsumer(n.history)
+		c.t = t
+		_, err := n.node.Set(n.voter.id).Page(ctx, n.latest(), PageQuery{Goal: n.applied.Load(), Match: c.match}, c)
+		return err
+	}
+	must(t, page(t.Context()))
+	n.forgetObjects()
+	bucket.hung.Store(new(context.CancelFunc(func() {})))
+	ctx, cancel := context.WithTimeout(t.Context(), 18*time.Second) // the hung request has 20 s
+	defer cancel()
+	must(t, errors.Join(page(ctx), ctx.Err()))
+	if bucket.hung.Load() != nil {
+		t.Error("no request hung")
+	}
+}
+
 func TestANodeKeepsABoundedAmountOfParts(t *testing.T) {
 	var all objectParts
 	taken := 0

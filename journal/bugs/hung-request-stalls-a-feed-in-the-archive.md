@@ -16,10 +16,13 @@ A part that is fetched ahead outlives the page that asked for it. So when the cl
 
 A page that stops waiting for a part ends its request. Any other page that waited for it reads its bytes directly.
 
+A second independent test showed that a group's share still waited for 19 s, since a client never repeats a page in the middle of a push. So a page now also reads directly once it has waited 3 s for a part.
+The part's request goes on, or a bucket that is only slow would never deliver one.
+
 ## Cost
 
-Up to 1 MiB is fetched again when a reader withdraws a page that was waiting.
+Up to 1 MiB is fetched again when a reader withdraws a page that was waiting. From a bucket that needs over 3 s for a part, its bytes are fetched twice.
 
 ## Test
 
-`TestAPageThatIsAskedForAgainJoinsNoHungRequest` in `internal/storage`.
+`TestAPageThatIsAskedForAgainJoinsNoHungRequest` and `TestAPageThatNobodyRepeatsPassesAHungRequest` in `internal/storage`.
