@@ -334,6 +334,28 @@ func TestFounderThatNeverVotedHasNoRecord(t *testing.T) {
 	}
 }
 
+func TestAFounderThatHasOnlyCopiedEntriesHasLostNoRecord(t *testing.T) {
+	w := foundWorld(t, 3, 1)
+	each(w.all(), (*server).kill, func(s *server) { s.record = disk.NewMem(w.rand) }, (*server).start)
+	late := w.servers[3]
+	w.until("the others can be trusted", func() bool { return w.servers[1].core.sure() && w.servers[2].core.sure() })
+	late.losePower()
+	late.foundAgain()
+	late.record = disk.NewMem(w.rand) // as if it had died before its first write
+	w.until("they have committed", func() bool { return w.leader() != nil && w.leader().core.state.Commit > 1 })
+	w.run(100 * ms)
+	w.blackout()
+	w.servers[1].wipe()
+	each(w.all(), (*server).start)
+	w.until("it has copied entries", func() bool { _, term := late.disk.log.Last(); return term > foundingTerm })
+	if late.core.sure() {
+		t.Fatal("it is sure already")
+	}
+	w.blackout()
+	each(w.all(), (*server).start)
+	w.settle()
+}
+
 type unwritable struct {
 	disk.FS
 	err error
