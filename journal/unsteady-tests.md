@@ -19,6 +19,7 @@ No change here eases what a test demands.
 | `TestJava/ANewClientGoesBySignedBulletins` | A client with one address waits 0.5 s for its bulletin, and then makes a handshake there, which the rule forbids. A new JVM on starved cores seems to need longer | Nothing was changed. Leaving the check of the signature out of the 0.5 s was tried | It failed once when all of Java's rules ran on four cores. With eight runs at once on four busy cores, two failed without that change and one with it, which shows no gain |
 | `TestAGroupSplitsEvenlyAndHandsOverWithNoRepeat` | It read its counts without their lock, and only the network ordered that before the next page | It takes the lock | The race detector reported it once |
 | `TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint` | Its mock of a share changed a field with no lock, and several runs are now uploaded at once | The mock uses an atomic flag | The race detector reported it once |
+| `TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey` | On a busy machine its 160 revocations took so long that the worker also got an incomplete notice from the gateway. It then rightly trusted neither door for 30 s, and the test's minute ran out | Those revocations come before the worker starts, and before its minute. That uncovered [a fault of the client](bugs/notice-is-credited-to-the-wrong-door.md) | With 25 s of sleep among them it failed 3 times of 3 as in CI. Without the rule that it tests, it still fails |
 
 ## How they were hunted
 

@@ -1,8 +1,6 @@
 package driver
 
 import (
-	"cmp"
-
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -53,7 +51,7 @@ func (d *Driver) onNotice(n datagram.Noticed) {
 	if !d.connection.datagrams.Outdated() {
 		return
 	}
-	if d.cfg.Finder.Suspect(n.Revoked, cmp.Or(n.Door, doorHost{d}.PathDoor()), n.Cut); n.Stranded {
+	if d.cfg.Finder.Suspect(n.Revoked, n.Door, n.Cut); n.Stranded {
 		d.doors.lackPass()
 	}
 }

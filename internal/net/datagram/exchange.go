@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -161,7 +160,7 @@ func forSender(packet []byte) bool {
 
 // Noticed is what a notice says. Anyone may have sent it.
 type Noticed struct {
-	// Door is the address that it came from, or "" for a Link's.
+	// Door is the address that it came from.
 	Door    string
 	Revoked []uint64
 	// Cut says that it is so long that further holders may have had no room.
@@ -174,12 +173,12 @@ type Noticed struct {
 const leastRoom = amplification * (1 + ticketSize + sealSize)
 
 // takeAboutPass reports whether a packet was of a kind that replaces passes.
-func (s *Sender) takeAboutPass(r *route, packet []byte) bool {
+func (s *Sender) takeAboutPass(door string, packet []byte) bool {
 	switch {
 	case len(packet) > ticketSize && packet[0] == firstOfNotice:
 		revoked := holdersIn(packet[1+ticketSize:])
 		if taken, stranded := s.takeNotice(Ticket(packet[1:]), revoked); taken && s.config.Noticed != nil {
-			s.config.Noticed(Noticed{Door: cmp.Or(r, new(route)).addr, Revoked: revoked, Cut: len(packet)+binary.MaxVarintLen64 > leastRoom, Stranded: stranded})
+			s.config.Noticed(Noticed{Door: door, Revoked: revoked, Cut: len(packet)+binary.MaxVarintLen64 > leastRoom, Stranded: stranded})
 		}
 	case len(packet) > 0 && packet[0] == firstOfExchanged:
 		if given := s.openExchanged(packet); given != nil {

@@ -110,3 +110,13 @@ func FuzzExchange(f *testing.F) {
 		}
 	})
 }
+
+// The Link may only be asking for a path, while the open one leads to a revoked door that must not get the credit.
+func TestANoticeOnALinkIsFromThatLinksDoor(t *testing.T) {
+	c := newExchanger(t, doorWithOwnSecret("issuer", NewSecret()))
+	var from string
+	c.config.Noticed = func(n Noticed) { from = n.Door }
+	if (&Link{sender: c.Sender, Addr: "asked:1"}).take(Notice(c.pass.ticket, nil, 0)); from != "asked:1" {
+		t.Errorf("the notice is from %q", from)
+	}
+}

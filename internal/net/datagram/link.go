@@ -87,7 +87,9 @@ func (l *Link) writeBacklog(ctx context.Context, conn net.Conn) {
 
 func (l *Link) take(packet []byte) {
 	if forSender(packet) {
-		l.sender.receive(nil, packet)
+		if !l.sender.takeAboutPass(l.Addr, packet) {
+			l.sender.receive(nil, packet)
+		}
 	} else if l.opened {
 		l.owner.PathPacket(l, packet)
 	} else if path, err := l.offer.finish(packet); err == nil {

@@ -230,7 +230,7 @@ func (s *Sender) setRefused(r *route) {
 
 // receive takes nil for the route of a packet that came on a Link.
 func (s *Sender) receive(r *route, packet []byte) {
-	if s.takeAboutPass(r, packet) || s.Outdated() {
+	if s.takeAboutPass(cmp.Or(r, new(route)).addr, packet) || s.Outdated() {
 		return
 	}
 	s.mu.Lock()

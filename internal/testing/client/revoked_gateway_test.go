@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
@@ -50,9 +49,14 @@ func (ticketCounter) Get(string) (*tls.ClientSessionState, bool) { return nil, f
 
 func (c ticketCounter) Put(string, *tls.ClientSessionState) { c.count.Add(1) }
 
-func newStrayWorker(t *testing.T, datagrams bool) *strayWorker {
+// newStrayWorker starts one after so many certificates have been revoked.
+func newStrayWorker(t *testing.T, datagrams bool, revoked int) *strayWorker {
 	ctx, cluster := start(t, driftprooftest.Options{Servers: 1, Gateways: 2, Secure: true})
 	w := &strayWorker{ctx: ctx, t: t, cluster: cluster}
+	w.revokeOthers(revoked, cluster.Gateways()...)
+	ctx, cancel := context.WithTimeout(t.Context(), patience) // the worker's time begins now
+	t.Cleanup(cancel)
+	w.ctx = ctx
 	w.reachable.Store(new(slices.Concat(cluster.Servers(), cluster.Gateways())))
 	w.askable.Store(new([]string))
 	worker := cluster.Client(quiet, longLease, func(c *driftproof.Config) {
@@ -97,8 +101,8 @@ func (w *strayWorker) store() <-chan error {
 	return done
 }
 
-// revoke revokes the gateway that is left, after so many others.
-func (w *strayWorker) revoke(others int) {
+// revokeOthers revokes so many certificates that no node has, and waits until the gateways know of that.
+func (w *strayWorker) revokeOthers(others int, gateways ...string) {
 	t, admin := w.t, w.cluster.Client(only(w.cluster.Servers()[0]))
 	ca := must(security.LoadAuthority(filepath.Dir(w.cluster.CAFile())))(t)
 	for range others {
@@ -106,16 +110,26 @@ func (w *strayWorker) revoke(others int) {
 		check(t, ca.Issue(dir, security.Identity{Cluster: admin.Cluster()}, []string{"127.0.0.1"}, time.Now(), time.Hour))
 		check(t, admin.Admin().RevokeCertificate(w.ctx, must(tls.LoadX509KeyPair(security.FilesIn(dir).Cert, security.FilesIn(dir).Key))(t).Leaf))
 	}
-	var own *x509.Certificate
-	eventually(t, "the gateway knows of the others", func() bool {
-		conn := must(tls.Dial("tcp", w.other, &tls.Config{InsecureSkipVerify: true}))(t) //nolint:gosec // it sends no key
-		defer conn.Close()
-		own = conn.ConnectionState().PeerCertificates[0]
-		must(io.WriteString(conn, "GET /revoked HTTP/1.0\r\n\r\n"))(t)
-		list, _ := io.ReadAll(conn)
-		return bytes.Count(list, []byte("/"+admin.Cluster())) >= others
-	})
-	check(t, admin.Admin().RevokeCertificate(w.ctx, own))
+	for _, gateway := range gateways {
+		eventually(t, "the gateway knows of the others", func() bool {
+			conn := w.greet(gateway)
+			defer conn.Close()
+			must(io.WriteString(conn, "GET /revoked HTTP/1.0\r\n\r\n"))(t)
+			list, _ := io.ReadAll(conn)
+			return bytes.Count(list, []byte("/"+admin.Cluster())) >= others
+		})
+	}
+}
+
+func (w *strayWorker) greet(door string) *tls.Conn {
+	return must(tls.Dial("tcp", door, &tls.Config{InsecureSkipVerify: true}))(w.t) //nolint:gosec // it sends no key
+}
+
+// revoke revokes the gateway that is left.
+func (w *strayWorker) revoke() {
+	conn := w.greet(w.other)
+	defer conn.Close()
+	check(w.t, w.cluster.Client(only(w.cluster.Servers()[0])).Admin().RevokeCertificate(w.ctx, conn.ConnectionState().PeerCertificates[0]))
 }
 
 // stall returns an append that has waited for some seconds.
@@ -144,21 +158,23 @@ func (w *strayWorker) meetRevoked(waiting <-chan error) {
 	check(w.t, receive(w.ctx, w.t, waiting))
 }
 
-// Only a notice tells it of the revocation, and that may have no room for all.
+// Only a notice tells it of the revocation, and that may have no room for all. The others are revoked before it starts, so that only the
+// server sends such a notice. After one from the gateway too, it would rightly trust neither for 30 s, since no third door can vouch.
 func TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey(t *testing.T) {
 	for _, others := range []int{0, 160} {
 		t.Run(fmt.Sprint("after ", others, " others"), func(t *testing.T) {
-			w := newStrayWorker(t, true)
+			w := newStrayWorker(t, true, others)
 			check(t, receive(w.ctx, t, w.store()))
-			w.revoke(others)
+			w.revoke()
 			w.meetRevoked(w.stall()) // its pass is outdated
 		})
 	}
 }
 
 func TestAWorkerThatHasHadNoNoticeAsksWhatIsRevoked(t *testing.T) {
-	w := newStrayWorker(t, false)
-	w.revoke(1) // a gateway with a list gives bulletins though it is cut off, so only the key takes a handshake
+	w := newStrayWorker(t, false, 0)
+	w.revokeOthers(1, w.other) // a gateway with a list gives bulletins though it is cut off, so only the key takes a handshake
+	w.revoke()
 	w.askable.Store(new(w.cluster.Servers()))
 	w.meetRevoked(w.stall())
 }
