@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -37,7 +39,7 @@ type hangingRun struct {
 
 func (d hangingDisk) Open(name string) (disk.File, error) {
 	file, err := d.FS.Open(name)
-	if err == nil && path.Dir(name) == catalog.Dir {
+	if err == nil && path.Base(path.Dir(name)) == catalog.Dir {
 		file = hangingRun{file, d}
 	}
 	return file, err
@@ -94,5 +96,42 @@ func (c *historyCluster) readOnce(h *hang) {
 	var page struct{ Events []json.RawMessage }
 	if err := json.NewDecoder(resp.Body).Decode(&page); err != nil || len(page.Events) != 200 || h.victim.Load() == nil {
 		c.t.Errorf("the read gave %s and %d events (%v), and hung: %v", resp.Status, len(page.Events), err, h.victim.Load() != nil)
+	}
+}
+
+func TestAListingOfLossesBlamesNoNodeForTheEndOfItsLeadersTerm(t *testing.T) {
+	c, h := startHistoryCluster(t, nil), &hang{over: make(chan struct{})}
+	release := sync.OnceFunc(func() { close(h.over) })
+	defer release()
+	c.useStorageNodes()
+	c.check(c.write(20))
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
+	c.diskOf = func(n *local.Node) disk.FS { return hangingDisk{disk.Dir(n.Dir), h, n} }
+	c.restartHolders(func() {})
+	c.diskOf = nil
+	c.awaitHealth()
+	leader, followers := c.layout.Servers[0], c.layout.Servers[1:]
+	c.until("it leads", func() bool { return c.client.Admin().TransferLeadership(c.ctx, leader.ID) == nil })
+	admin, listed := c.dial(driftproof.Config{Addrs: []string{leader.Door}, NoDiscovery: true}).Admin(), make(chan error, 1)
+	h.armed.Store(true)
+	go func() {
+		_, err := admin.FindLoss(c.ctx)
+		listed <- err
+	}()
+	c.until("the search has begun", func() bool { return h.victim.Load() != nil })
+	for _, n := range followers {
+		c.stop(n)
+	}
+	c.until("it no longer leads", func() bool {
+		status, err := admin.Status(c.ctx)
+		return err == nil && status.Leader == 0
+	})
+	release()
+	for _, n := range followers {
+		c.start(n)
+	}
+	// The next leader may rightly refuse for a server that has only just started. The storage nodes have run all along.
+	if err := <-listed; err != nil && !strings.Contains(err.Error(), "of set 0 did not") {
+		t.Fatal(err)
 	}
 }

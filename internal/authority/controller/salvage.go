@@ -78,6 +78,14 @@ type survey struct {
 
 // AcceptLoss returns the streams that have lost events. A dry run gives nothing up.
 func (c *Controller) AcceptLoss(s *RaftView, r LossRequest) (*pb.StorageSet, error) {
+	answer, err := c.acceptLoss(s, r)
+	if err != nil && s.Ctx.Err() != nil { // whatever was under way has failed for that, and no node is to blame
+		return nil, c.unavailable("no longer leads")
+	}
+	return answer, err
+}
+
+func (c *Controller) acceptLoss(s *RaftView, r LossRequest) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads all history, and may outlast its request
 	found, err := c.surveyWithStrays(ctx, s)
 	if err != nil {
