@@ -20,6 +20,8 @@ No change here eases what a test demands.
 | `TestAGroupSplitsEvenlyAndHandsOverWithNoRepeat` | It read its counts without their lock, and only the network ordered that before the next page | It takes the lock | The race detector reported it once |
 | `TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint` | Its mock of a share changed a field with no lock, and several runs are now uploaded at once | The mock uses an atomic flag | The race detector reported it once |
 | `TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey` | On a busy machine its 160 revocations took so long that the worker also got an incomplete notice from the gateway. It then rightly trusted neither door for 30 s, and the test's minute ran out | Those revocations come before the worker starts, and before its minute. That uncovered [a fault of the client](bugs/notice-is-credited-to-the-wrong-door.md) | With 25 s of sleep among them it failed 3 times of 3 as in CI. Without the rule that it tests, it still fails |
+| `TestReadersAreToldWhatARecoveryHasLost` | It hung once on a busy machine, in an append that waits for the old leases. A vouch that one server does not answer within 1 s makes that wait an hour. We have no log of that run, but a trial with the same steps showed such a wait under the same load | It and one other test vouch without `--above`, which is refused until every server answers | Four runs passed |
+| `TestAcrossHosts` | It expected two faults in the order of their schedule, but a starved host began the first 1.1 s late | It demands what each fault hit by its target, in any order | The failure printed both times |
 
 ## How they were hunted
 

@@ -118,11 +118,12 @@ func acrossHosts(t *testing.T, c Credentials) {
 		t.Fatal(err)
 	}
 	wantSafe(t, r, 3)
-	var hit []int
+	var hit []string
 	for _, f := range r.Faults {
-		hit = append(hit, len(f.Hit))
+		hit = append(hit, fmt.Sprint(f.Target, " ", len(f.Hit)))
 	}
-	if !slices.Equal(hit, []int{2, 1, 1}) || r.Faults[2].Do != string(scenario.PowerLoss) || r.Setup.Hosts != 5 {
+	slices.Sort(hit) // different hosts begin the faults, and a starved one may be over a second late
+	if !slices.Equal(hit, []string{"from outside 1", "leader 1", "machines:40% 2"}) || r.Faults[2].Do != string(scenario.PowerLoss) || r.Setup.Hosts != 5 {
 		t.Errorf("%d hosts saw the faults %+v", r.Setup.Hosts, r.Faults)
 	}
 }

@@ -43,7 +43,7 @@ func TestReadersAreToldWhatARecoveryHasLost(t *testing.T) {
 	defer pages.Close()
 
 	goBack(c.Servers...)
-	c.vouch()
+	c.vouchWithAllAnswering()
 	appending := c.command("append", "other") // its timeout is shorter than the wait for the old leases
 	appending.Stdin = strings.NewReader("a\n")
 	check(t, contains(succeeds(t, appending), "1\n"))

@@ -37,9 +37,20 @@ func (c cluster) image() (goBack func(servers ...*local.Node)) {
 // vouch vouches for the first two servers.
 func (c cluster) vouch(flags ...string) {
 	c.t.Helper()
+	c.vouchWith(append(flags, "--above", "1")...)
+}
+
+// vouchWithAllAnswering gives no option. Such a vouch is refused until every server answers it, so the wait is for the leases that they remember.
+func (c cluster) vouchWithAllAnswering() {
+	c.t.Helper()
+	c.vouchWith()
+}
+
+func (c cluster) vouchWith(flags ...string) {
+	c.t.Helper()
 	for _, id := range []string{"1", "2"} {
 		eventually(c.t, func() error {
-			if out, err := c.command(append([]string{"member", "vouch", id, "--accept-risk", "--above", "1"}, flags...)...).CombinedOutput(); err != nil {
+			if out, err := c.command(append([]string{"member", "vouch", id, "--accept-risk"}, flags...)...).CombinedOutput(); err != nil {
 				return fmt.Errorf("%w: %s", err, out)
 			}
 			return nil
@@ -100,7 +111,7 @@ func TestARecoveryGrantsNothingWhileALostLeaseIsHeld(t *testing.T) {
 	})
 	c.Gateways[0].Kill()
 	goBack(c.Servers...)
-	c.vouch()
+	c.vouchWithAllAnswering()
 	next, err := c.clientAt(c.Servers[0]).Acquire(deadline(t), "dock")
 	if check(t, err); old.Held() || next.Token() <= old.Token() {
 		t.Errorf("token %d was granted after token %d, which is held: %v", next.Token(), old.Token(), old.Held())
