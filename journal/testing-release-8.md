@@ -41,6 +41,26 @@ Every group of fixes had a fault that its own tests and scripts had passed, and 
 
 The fixes for these finds were checked by their scripts, and only that for 0.5.0 by a further independent test.
 
+## The work at the limits
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| A record of clients in all four languages, through recoveries, restores, floods, partitions and upgrades | None | 24 checked runs with 4.0 million events. Two runs' lagging readers were not traced |
+| Backups, moves and upgrades with real S3 stores, sets of five and over 1,000 objects | A loss, [by a closed connection](bugs/closed-connection-passes-for-a-damaged-object.md) | Four runs with about 71,000 events |
+| The fixes that nobody had tried, and workers' states beside losses and restores | Three losses and two stalls | Three upgrades with false clocks, and nine restores |
+| The fixes of those losses, of last copies and of producers | Three rare losses, a wrong answer and a stall. All but the stall were cases that a fix had left out | Producers of 0.7.0 through the upgrade and failovers, and about 10,000 calls of `Publish` |
+| The fixes for leases and load | Three faults of the excuses, and two regressions that their fixes had not ended | No overlap among 600 Go workers. The other three clients were not run |
+
+**A restore is an upgrade too.** It raises the version by its own path, and two fixes that took effect at `upgrade finish` had missed it.
+
+The scripts of earlier finds were also run again, on commits from before most of this work: 261 from the lists of open bugs, and 198 of bugs that earlier releases had fixed.
+
+| Outcome | Scripts |
+| --- | --- |
+| Passed | 448. Some needed a package first, one passed on a second run, and five roll from 0.6.0 and so ran on 0.7.1 |
+| Showed a known issue | 5, of which the crowd with one gateway for UDP has since been fixed |
+| Gave no verdict | 6. Two roll from releases that 0.8.0 does not follow, two need their set-up mended, one needs QEMU, and one idle cores |
+
 ## Leads that were followed
 
 | Lead | Outcome |
@@ -74,3 +94,8 @@ All come from reading, unless they say otherwise.
 - Under faults, nodes logged that a run or an object was missing, which passed by itself (seen, and not traced).
 - A group of 1,024 shares read the archive in 52 s, against 45 s on 0.7.0 (seen, on shared cores).
 - Nothing spreads a group's feeds between followers, so all of them can end up at one that is busy (seen once).
+- A lagging node reports nothing until it has adopted every object, which kept an old failure in the status for four minutes with 1,292 objects (seen once, on a starved store).
+- On servers with 256 MiB, one client's 30,000 waiting reads delayed another's events by up to 11 s (seen once).
+- The status names no block that has stopped at a gap, unless an age limit waits for it. A quiet worker never replaces a lost snapshot.
+- A Python or TypeScript producer that a recovery stops gets a conflict with no outcome, where Go says that it is unknown (seen).
+- At version 7, `set accept-loss` gives up events that it could save after `upgrade finish`, and its listing does not say so (seen).
