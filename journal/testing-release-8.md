@@ -57,9 +57,9 @@ The scripts of earlier finds were also run again, on commits from before most of
 
 | Outcome | Scripts |
 | --- | --- |
-| Passed | 448. Some needed a package first, one passed on a second run, and five roll from 0.6.0 and so ran on 0.7.1 |
+| Passed | 449. Some needed a package or a mended set-up first, one passed on a second run, and five roll from 0.6.0 and so ran on 0.7.1 |
 | Showed a known issue | 5, of which the crowd with one gateway for UDP has since been fixed |
-| Gave no verdict | 6. Two roll from releases that 0.8.0 does not follow, two need their set-up mended, one needs QEMU, and one idle cores |
+| Gave no verdict | 5. Three roll from releases that 0.8.0 does not follow, one needs QEMU, and one idle cores |
 
 ## Leads that were followed
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -173,33 +174,45 @@ func TestARecallKeepsItsTimeWhenItsStoppedSetIsDrained(t *testing.T) {
 func TestStragglersOfOneKeyExcuseOnlyItsOwnSessions(t *testing.T) {
 	const sessions = 120
 	for stragglersKeys, left := range map[uint64]int{1: sessions - 1, 2: sessions} {
-		r := &rig{tb: t, m: New(&pb.Genesis{Keys: []*pb.Key{{Name: "a", Role: pb.Role_ROLE_WRITE, Hash: []byte("a")},
-			{Name: "b", Role: pb.Role_ROLE_WRITE, Hash: []byte("b")}, {Name: "c", Role: pb.Role_ROLE_WRITE, Hash: []byte("c")}}})}
-		r.m.BeginAt(version.V8)
-		// The last two are dead. One has the first stragglers' key, and one has a key of its own.
-		keyOf := func(i uint64) uint64 { return map[bool]uint64{true: 1 + i%stragglersKeys, false: 3}[i < sessions-1] }
-		as := func(i uint64, req *pb.Request) *pb.SessionUpdate {
-			req.KeyId, req.KeyBinding = keyOf(i), uint64(wire.BindingOf(r.m.key(keyOf(i))))
-			response := r.do(req)[0]
-			if response.GetError() != nil {
-				t.Fatal(response)
-			}
-			return response.GetUpdate()
-		}
-		var ids []*pb.Session
-		for i := range uint64(sessions) {
-			ids = append(ids, as(i, request(&pb.OpenSessionRequest{Secret: i + 1, LeaseMs: 10_000})).GetSession())
-		}
-		for tick := range uint64(400) { // each of the others renews every 7 s
-			if r.apply(wire.TickEntry(tickEvery)); tick%20 == 0 {
-				r.twin = reload(t, snapshotOf(r.m))
-			}
-			if i := tick % 140; i < sessions-2 {
-				as(i, request(&pb.RenewRequest{Session: ids[i], Number: tick + 2, Heard: tick + 1}))
-			}
-		}
-		if s := r.m.Stats(); s.Sessions != left || !s.Excusing || r.m.bySecret[sessions-1] == nil {
+		m := besideStragglers(t, sessions, stragglersKeys)
+		if s := m.Stats(); s.Sessions != left || !s.Excusing || m.bySecret[sessions-1] == nil {
 			t.Errorf("beside stragglers of %d keys: %+v", stragglersKeys, s)
 		}
 	}
+}
+
+// The service cannot tell workers that are late on purpose from those of an overload.
+func TestKnownBugStragglersOfTwoKeysDelayTheTakeoversOfOthers(t *testing.T) {
+	const sessions = 120
+	knownbug.Expect(t, besideStragglers(t, sessions, 2).bySecret[sessions] != nil, "a dead session of a third key has outlasted its lease")
+}
+
+// besideStragglers lets 20 s pass for sessions with leases of 10 s.
+func besideStragglers(t *testing.T, sessions, stragglersKeys uint64) *Machine {
+	r := &rig{tb: t, m: New(&pb.Genesis{Keys: []*pb.Key{{Name: "a", Role: pb.Role_ROLE_WRITE, Hash: []byte("a")},
+		{Name: "b", Role: pb.Role_ROLE_WRITE, Hash: []byte("b")}, {Name: "c", Role: pb.Role_ROLE_WRITE, Hash: []byte("c")}}})}
+	r.m.BeginAt(version.V8)
+	// The last two are dead. One has the first stragglers' key, and one has a key of its own.
+	keyOf := func(i uint64) uint64 { return map[bool]uint64{true: 1 + i%stragglersKeys, false: 3}[i < sessions-1] }
+	as := func(i uint64, req *pb.Request) *pb.SessionUpdate {
+		req.KeyId, req.KeyBinding = keyOf(i), uint64(wire.BindingOf(r.m.key(keyOf(i))))
+		response := r.do(req)[0]
+		if response.GetError() != nil {
+			t.Fatal(response)
+		}
+		return response.GetUpdate()
+	}
+	var ids []*pb.Session
+	for i := range sessions {
+		ids = append(ids, as(i, request(&pb.OpenSessionRequest{Secret: i + 1, LeaseMs: 10_000})).GetSession())
+	}
+	for tick := range uint64(400) { // each of the others renews every 7 s
+		if r.apply(wire.TickEntry(tickEvery)); tick%20 == 0 {
+			r.twin = reload(t, snapshotOf(r.m))
+		}
+		if i := tick % 140; i < sessions-2 {
+			as(i, request(&pb.RenewRequest{Session: ids[i], Number: tick + 2, Heard: tick + 1}))
+		}
+	}
+	return r.m
 }
