@@ -832,3 +832,20 @@ An independent test planted two faults, and found that [this change](bugs/laggin
 
 An independent test found that `TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint` had become blind once uploads overlapped. Another run's failure ended the round before any upload began, so with its fault planted it failed 40 times of 100 on three cores, and never on one.
 Its mock now gives way as the first upload begins. With the same fault it failed 100 times of 100.
+
+## The tests that 0.7.0 had eased
+
+| Test | Where it stands |
+| --- | --- |
+| `TestTheLeaderWaitsForAGatewayThatNoOtherKnowsOf` | It mutes the gateway for 5 s again |
+| The test of a certificate's last 30 days | The fault that it hid is fixed, and has a test of its own |
+| The tests of a slow link and a crowd | A client paces itself again, and the recall behind a busy door has its own test |
+| `TestADoorWithAFrozenClockAnswersATrim` | The case that it left out was [a bug](bugs/trim-hangs-at-a-frozen-door-beside-a-silent-server.md), and is fixed |
+| `TestPython/ReconnectingIsPaced` | Its cause was [found and fixed](bugs/late-handshake-for-frames-brings-more-dials.md) |
+| The peers' driver | It reports the first attempt beside the best. The comparison has not been run again |
+| The audit's check `relay` | A later reading found it as strict. It always excused a lost lease, which an ended session implies, and `steady` is what judges whether a lease may be lost |
+| `TestFollowersThatWereAwayHoldNoTimeBack` and the simulation's `checkKept` | Earlier readings found nothing to restore |
+
+These are not restored: the expected failure of workers beyond capacity, the handshakes' share beside a lagging server, the credit at its real rate, the bound on an idle commit, the bounds of three tests of pacing,
+the kept formats on the real program, `--gone 0` from end to end, a worker with a dead door through a revocation, the lock in a unit with no limits, the busy case of the silent gateway,
+the tests that time out on starved cores, the second listing after a change of leader, and the audit's seed 815.
