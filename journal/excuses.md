@@ -59,3 +59,7 @@ It lost 418, 547 and 1,598 leases before, and none in two runs after. Each run h
 - Stragglers are evidence and not proof. A few workers that alone are held up, at doors that are open, still lose their leases.
 - With 30,000 workers in `last-udp-dies` the handshakes took over 40 s, and 432 sessions reached the bound.
 - A session has one more number in memory and in a snapshot. A tick grows only while there are obstacles.
+
+## At full size
+
+The question: on an idle machine of 32 cores, does `thousand-nodes` lose no healthy lease in ten runs, and do takeovers keep their bounds when the cluster is calm?

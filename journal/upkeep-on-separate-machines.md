@@ -167,3 +167,7 @@ It has [since been fixed](bugs/recall-beside-full-disks-costs-a-lease.md).
 - `upkeep` counts a run only if it comes after all that the node had before. A node that is behind gets its windows out of order, so the rates are too low there, and `growth_percent` too high. We saw 41 MB/s sealed where 70 arrived. The backlog itself is exact.
 - Each share of a read-back unpacks every block. With `GOMAXPROCS=4`, and so four shares, it read 1.2 million events/s from a server. With the usual eight it read 0.5 to 0.8 million.
 - Without `--zone`, most of the few connections can choose one gateway, which then bounds the appends. The runs from fd096692 on named one zone for all hosts.
+
+## After the fixes for a group that is behind
+
+The question: with 6a591727 and 72856ee8, does the group keep up at 800,000 events/s? One machine cannot say, for the reasons at the top.
