@@ -315,7 +315,7 @@ The last column marks each entry whose design has been replaced since.
 | [checking-the-promises](checking-the-promises.md) | An independent check of every promise through every client, with recoveries that lose commits | |
 | [auditing-release-7](auditing-release-7.md) | The audit copies inboxes in all four languages, strikes during an overload, and rolls with the earlier clients | |
 | [testing-release-8](testing-release-8.md) | What independent tests found in the fixes for 0.8.0, and the leads that are left | |
-| [release-8](measurements/release-8.md) | The main job, an archive and four faults, in turn with release 0.7.0 | |
+| [release-8](measurements/release-8.md) | The main job, an archive and the faults at full size, most in turn with release 0.7.0 | |
 | [release-7](measurements/release-7.md) | The last runs and checks of release 0.7.0, with those that were not finished | |
 | [audit-runs](measurements/audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |

@@ -63,3 +63,6 @@ It lost 418, 547 and 1,598 leases before, and none in two runs after. Each run h
 ## At full size
 
 The question: on an idle machine of 32 cores, does `thousand-nodes` lose no healthy lease in ten runs, and do takeovers keep their bounds when the cluster is calm?
+
+[It lost none](measurements/release-8.md#thousand-nodes), and the calm takeovers took 11.3 s. No worker was even suspended, so those runs do not show that an excuse saved a lease.
+The longest takeover was over 13 s in two of those runs, and in several of `zone-returns`. We did not record whether an excuse was in force then.

@@ -160,7 +160,7 @@ It has [since been fixed](bugs/recall-beside-full-disks-costs-a-lease.md).
 - **The followers' cores.** At 1.2 million events/s, with only two thirds of the merges done, each server had about one core idle. Over the three servers, zstd took 2.8 cores, comparing 2.9, copying 1.7 and the rest of merging 0.7.
   The missing merges and a group that keeps up would need about five more, and 3.4 are idle. The tunnels and the S3 fronts take 2.6, which real machines would not.
 - **The leader's link,** which carried 300 MB/s in and 290 out at that rate. Every run still crosses it as a copy, an upload and two reads.
-- **A group that is behind gathers at one follower.** In the worst run, one follower served all eight shares with 0.7 of a core, and the other none. On average 2.8 pages waited for a turn, and 2.2 for the state machine's lock.
+- **A group that is behind gathers at one follower.** In the worst run, one follower served all eight shares with 0.7 of a core, and the other none. On average 2.8 pages waited for a turn, and 2.2 for the state machine's lock. Both were [fixed later](#after-the-fixes-for-a-group-that-is-behind).
 
 ## What the lab gets wrong
 
@@ -171,3 +171,22 @@ It has [since been fixed](bugs/recall-beside-full-disks-costs-a-lease.md).
 ## After the fixes for a group that is behind
 
 The question: with 6a591727 and 72856ee8, does the group keep up at 800,000 events/s? One machine cannot say, for the reasons at the top.
+
+Three sets of VMs ran f84784fa for five minutes, with the third bucket and the seeds 7301 to 7303. The lag is the age of the group's oldest saved position, from the leader's metrics every 10 s.
+
+| At 800,000 events/s | The three runs |
+| --- | --- |
+| The group's largest lag, s | 19.6, 6.7, 3.7 |
+| The same in the last 100 s | 2.6, 2.7, 1.1 |
+| The backlog's mean in each 100 s, GB | 3.1, 3.6 and 3.2; 3.0, 3.0 and 3.1; 2.8, 3.1 and 3.0 |
+| Changes of leader | 5, 5, 4 |
+| Idle cores on the busiest server | 1.6, 1.7, 1.8 |
+| Steal on the worst server, % | 3.2, 3.4, 2.5 |
+
+**The group keeps up, and in the first run it caught up from 20 s behind.** The backlog was level too. The scenario's bound of 2 s is still passed at times.
+This does not show how much the fixes gave: the hosts were quieter, the runs half as long, and two of the three earlier runs had also stayed within 20 s for five minutes.
+
+Every change of leader was a handover, with no fault. Those whose reasons we read were by a leader that took itself for much slower than its peers.
+
+**The histories were not checked, and there are no figures for the appends' waits.** To save time we left out `read-back`, but `merge` then reads the servers itself, and gave no report once we had stopped them.
+The servers counted 240 million events in the timed part of each run, which is what was offered.

@@ -24,7 +24,7 @@ A smaller copy of the scenario, with smaller sockets, showed just that. The paus
 
 We meant to give the copies of renewals a socket of their own at each door. But they go to the servers first, whose sockets are not full, so we did not build it.
 
-**The scenario has not run at full size since the second change,** so the known issue stays until ten runs have lost nothing.
+With these changes and [the excuses](../excuses.md), [ten runs in a row](../measurements/release-8.md#thousand-nodes) lost nothing. All had a quiet host, and the last loss was on a busy one, so the known issue stays for that case.
 
 ## Test
 
