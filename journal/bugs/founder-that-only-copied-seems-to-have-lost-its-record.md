@@ -15,13 +15,11 @@ A log that has gone past the founding, with neither a witness nor a record, look
 
 ## Fix
 
-The missing rule is that **a log leaves its founding only once the server has a record.** Before such a server takes its first entry or snapshot, it writes the empty record that a halt leaves, which proves nothing about any disk.
-The next start then judges it as this one did. A server that is already known to have lost writes or its record begins none in that way. Earlier releases read that record too.
+**It is open.** We had such a server write an empty record before it took its first entry, which is kept as [a patch](../patches/begin-a-founders-record.diff), and took that out again.
+An independent test showed that it lost data. A server on an image of its founding, whose real record was only missing, began an empty one too, and wrote that over the real one when it was mounted or copied back. A confirmed number was then used again, in 4 runs of 4.
 
-## Cost
-
-One sync, once in the life of a founder that misses the first election.
+Creating the file only if it is absent would not be enough, since a copy with `cp -n` would leave the empty one in place. The stall only asks for a vouch, so it is the lesser fault.
 
 ## Test
 
-`TestAFounderThatHasOnlyCopiedEntriesHasLostNoRecord` in `internal/authority/consensus`.
+`TestKnownBugAFounderThatHasOnlyCopiedEntriesSeemsToHaveLostItsRecord` in `internal/authority/consensus`. Seed 56 of the simulation's fixed set can still meet the case, though it has done so only once.

@@ -32,8 +32,6 @@ type Disk struct {
 	// recordLasts says that the next start should find the record. notedRun is the run of which the witness says whether that is so.
 	recordLasts bool
 	notedRun    uint64
-	// unbegun says that the server has had no need of a record yet. One that copies entries must have one, or it would seem to have lost it.
-	unbegun bool
 	// cramped says that the last write did not fit the disk.
 	cramped bool
 
@@ -51,12 +49,6 @@ func (d *Disk) Write(w *Write) error {
 	if w.discard != nil {
 		_ = w.discard.Discard() // the next start removes it anyway
 		w.discard = nil
-	}
-	if d.unbegun && d.last == nil && (w.install != nil || w.reset != position{} || len(w.entries) > 0) {
-		if err := d.acked.clear(new(witnessRecord)); err != nil {
-			return err
-		}
-		d.unbegun = false
 	}
 	if w.install != nil {
 		if err := w.install.Install(); err != nil {

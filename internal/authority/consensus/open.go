@@ -128,7 +128,6 @@ func (c *Core) start(d *Disk, witnessed *witnessRecord, cfg CoreConfig) error {
 	c.state, c.trust, c.incarnations = v.state, v.trust, known
 	c.trust.forgetAcceptedLoss(c)
 	d.log.BeginRun(c.nonce)
-	d.unbegun = v.unbegun
 	c.writer.next.records = v.trusted && recorded.kept
 	c.unwitnessed = unwitnessed{self: Unwitnessed(w.fs)}
 	c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead

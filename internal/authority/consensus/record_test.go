@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // recordingWorld is newWorld with a record for each founder.
@@ -334,7 +335,7 @@ func TestFounderThatNeverVotedHasNoRecord(t *testing.T) {
 	}
 }
 
-func TestAFounderThatHasOnlyCopiedEntriesHasLostNoRecord(t *testing.T) {
+func TestKnownBugAFounderThatHasOnlyCopiedEntriesSeemsToHaveLostItsRecord(t *testing.T) {
 	w := foundWorld(t, 3, 1)
 	each(w.all(), (*server).kill, func(s *server) { s.record = disk.NewMem(w.rand) }, (*server).start)
 	late := w.servers[3]
@@ -353,7 +354,11 @@ func TestAFounderThatHasOnlyCopiedEntriesHasLostNoRecord(t *testing.T) {
 	}
 	w.blackout()
 	each(w.all(), (*server).start)
-	w.settle()
+	elects := w.elects()
+	if !elects {
+		late.expectProblem("writes were lost on server 1 and server 3")
+	}
+	knownbug.Expect(t, !elects, "the cluster needs a recovery, though one server has every commit")
 }
 
 type unwritable struct {

@@ -66,8 +66,6 @@ type verdict struct {
 	witness witnessChange
 	// unwitnessed says that the disk may have gone back together with all the others, which only other nodes can show.
 	unwitnessed bool
-	// unbegun says that the server has no record, and nothing shows that it should have.
-	unbegun bool
 }
 
 type witnessChange uint8
@@ -188,7 +186,6 @@ func (v *verdict) weighRecord(e evidence) {
 		v.raiseFloor(a.extent)
 	}
 	v.unrecorded = (r.acked == nil || r.damaged) && !v.state.Lost && last.term > foundingTerm
-	v.unbegun = r.acked == nil && r.members == nil && !r.damaged && !v.state.Lost && !v.unrecorded
 	if v.unrecorded && r.damaged {
 		v.doubt = "its record is damaged, and no witness is known to be current"
 	} else if v.unrecorded && e.witness != nil {
