@@ -176,3 +176,13 @@ The node could not tell that the old run had been replaced, and moved it to `aba
 
 With 80 ms between zones it failed 3 runs of 8, each with a lease of 1 s that was suspended and not lost. We traced one. The operator handed the leadership over at 12.45 s, the new leader was elected at 13.13 s, and the lease was found suspended at 13.72 s.
 That is the known issue of a lease that is only a few round trips long, which `TestKnownBugALeaseOfAFewRoundTripsIsSuspended` shows. The stories of the other two runs had been overwritten.
+
+## New seeds for 0.8.0
+
+Of 489 runs at 0, 30 and 80 ms between zones, three failed.
+
+| Seed | Seen as | What we found |
+| --- | --- | --- |
+| 32010018 | A node with a full disk took a merged run away, with no other copy | It repeats in about one run of four. In a repeat that listed the folder, the run's two parts were there, with the same digests, so no event was lost. In the first run the node was replacing runs that did not verify, as runs that it has punched do not, by a peer's copies. `checkKept` allows parts only in place of an index, so it is too strict here. It is not changed |
+| 32010121 | The archive was not put back from a copy within 45 s | The move took 17 s, and nodes were still recovering in the last seconds. We saw no deadlock, and did not see the end |
+| 32030023 | A lease was suspended with 80 ms between zones | It has the message of seed 9242081, and was not traced |

@@ -26,3 +26,6 @@ Up to 1 MiB is fetched again when a reader withdraws a page that was waiting. Fr
 ## Test
 
 `TestAPageThatIsAskedForAgainJoinsNoHungRequest` and `TestAPageThatNobodyRepeatsPassesAHungRequest` in `internal/storage`.
+
+An independent test of the wait of 3 s found a cost. With a bucket that takes 3.5 s for each request, a group needs 85 s to catch up, against 31 to 40 s, and fetches 3.7 times the bytes. At 2.5 s it is not slower.
+The page waits only for its own read once it has begun that. Taking whichever comes first should end this, and is not built.
