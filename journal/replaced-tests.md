@@ -849,3 +849,14 @@ Its mock now gives way as the first upload begins. With the same fault it failed
 These are not restored: the expected failure of workers beyond capacity, the handshakes' share beside a lagging server, the credit at its real rate, the bound on an idle commit, the bounds of three tests of pacing,
 the kept formats on the real program, `--gone 0` from end to end, a worker with a dead door through a revocation, the lock in a unit with no limits, the busy case of the silent gateway,
 the tests that time out on starved cores, the second listing after a change of leader, and the audit's seed 815.
+
+## The tests that changed with the work at the limits
+
+Independent readings found the others as strict as before. Nobody has checked the new set-up of `TestAWorkerWithNoConnectionSendsARevokedGatewayNoKey`, or the trial of a recovery that now has its block on the servers.
+
+| Test | What it no longer demands |
+| --- | --- |
+| `TestAnEarlierCommandMayNotGoOnWithAUsedID` | That the command of 0.6.0 succeeds at once under a new id. It may be refused and tried again, since it stops if it changes its door |
+| The two tests that vouch with every server answering | They no longer give `--above`, which other tests do |
+| `TestAcrossHosts` | The order of its first two faults |
+| `TestAServerWithNoRoomKeepsTheLogThatHasTheLastCopy` and its neighbours | That a full server reads the object itself, since a peer may now read it |

@@ -50,6 +50,7 @@ The fixes for these finds were checked by their scripts, and only that for 0.5.0
 | The fixes that nobody had tried, and workers' states beside losses and restores | Three losses and two stalls | Three upgrades with false clocks, and nine restores |
 | The fixes of those losses, of last copies and of producers | Three rare losses, a wrong answer and a stall. All but the stall were cases that a fix had left out | Producers of 0.7.0 through the upgrade and failovers, and about 10,000 calls of `Publish` |
 | The fixes for leases and load | Three faults of the excuses, and two regressions that their fixes had not ended | No overlap among 600 Go workers. The other three clients were not run |
+| The last fixes | A loss, whose cause was [taken out again](bugs/founder-that-only-copied-seems-to-have-lost-its-record.md), and a slower catch-up from a very slow bucket | Listings of losses across a paused leader. The fix of [a notice's door](bugs/notice-is-credited-to-the-wrong-door.md) was not tried |
 
 **A restore is an upgrade too.** It raises the version by its own path, and two fixes that took effect at `upgrade finish` had missed it.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // metered is a bucket that counts what is read of its runs, and may spoil it.
@@ -19,11 +21,16 @@ type metered struct {
 	archive.Bucket
 	bytes        atomic.Int64
 	down, spoils atomic.Bool
+	// before, if it is set, is called at each read.
+	before atomic.Pointer[func(context.Context)]
 	// hung, if it is set, is told of the next read, which then never ends by itself.
 	hung atomic.Pointer[context.CancelFunc]
 }
 
 func (b *metered) Get(ctx context.Context, name string, data []byte, offset int64) error {
+	if before := b.before.Load(); before != nil {
+		(*before)(ctx)
+	}
 	if b.down.Load() {
 		return errors.New("the store is down")
 	}
@@ -166,6 +173,37 @@ func TestAPageThatNobodyRepeatsPassesAHungRequest(t *testing.T) {
 	if bucket.hung.Load() != nil {
 		t.Error("no request hung")
 	}
+}
+
+// The parts come just after the page has begun a read of its own, which never ends.
+func TestKnownBugAPageIgnoresAPartThatComesLate(t *testing.T) {
+	t.Parallel()
+	n, bucket := largeObject(t)
+	page := func(ctx context.Context) error {
+		c := newConsumer(n.history)
+		c.t = t
+		_, err := n.node.Set(n.voter.id).Page(ctx, n.latest(), PageQuery{Goal: n.applied.Load(), Match: c.match}, c)
+		return errors.Join(err, ctx.Err())
+	}
+	must(t, page(t.Context()))
+	n.forgetObjects()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	firstRead, released := sync.OnceValue(time.Now), make(chan struct{})
+	var own atomic.Bool
+	bucket.before.Store(new(func(read context.Context) {
+		wait := released
+		if time.Since(firstRead()) > awaitPartFor*9/10 && !own.Swap(true) {
+			close(released)
+			time.AfterFunc(time.Second, cancel)
+			wait = nil
+		}
+		select {
+		case <-wait:
+		case <-read.Done():
+		}
+	}))
+	knownbug.Expect(t, errors.Is(page(ctx), context.Canceled), "a page waits for its own read, though the part has come")
 }
 
 func TestANodeKeepsABoundedAmountOfParts(t *testing.T) {
